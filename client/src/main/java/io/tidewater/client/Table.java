@@ -138,6 +138,12 @@ public final class Table {
                 millis -> new StatusRequest(tableId, producerId, sequence, null, millis).at(level)));
     }
 
+    /** Opens an ID unless anyone has before, and fences nobody. Of all who call it for one ID, at most one gets true. */
+    public CompletableFuture<Boolean> openFirst(String producerId) {
+        return status(producerId, StatusRequest.UNUSED_SEQUENCE, ProducerClaim.draw(HOLDERS), Level.REPLICATED)
+                .thenApply(WriteStatus::held);
+    }
+
     /** One of a producer's last 32 batches, to compare with one that is about to be skipped. */
     public CompletableFuture<WrittenBatch> recall(String producerId, long sequence) {
         return session.nodes()

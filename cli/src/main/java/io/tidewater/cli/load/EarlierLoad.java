@@ -1,5 +1,6 @@
 package io.tidewater.cli.load;
 
+import java.util.Optional;
 import static io.tidewater.spi.log.ProducerState.REMEMBERED_BATCHES;
 import static java.util.Objects.requireNonNull;
 
@@ -20,8 +21,11 @@ import java.util.Set;
  * @param rows how many of the file's rows their batches stand for
  * @param isSame whether they hold just those
  * @param digest that of the batches which this run makes of those rows
+ * @param columns how they were written, if that is known
  */
-record EarlierLoad(long rows, boolean isSame, PrefixDigest digest) {
+record EarlierLoad(long rows, boolean isSame, PrefixDigest digest, Optional<WrittenColumns> columns) {
+    static final EarlierLoad NONE = new EarlierLoad(0, true, PrefixDigest.EMPTY, Optional.empty());
+
     /** A chunk with the batch that each conversion makes of it, unless that fails. */
     private record Remade(Chunk chunk, Map<Conversion, ColumnBatch> batches) {
         static Remade of(Chunk chunk, Set<Conversion> conversions) {
@@ -55,6 +59,7 @@ record EarlierLoad(long rows, boolean isSame, PrefixDigest digest) {
         long sequence = 0;
         boolean isSame = true;
         boolean lacksColumns = false;
+        Optional<WrittenColumns> columns = Optional.empty();
         for (; chunks.hasNext(); sequence++) {
             Remade remade = chunks.next();
             rows += remade.chunk().size();
@@ -66,6 +71,11 @@ record EarlierLoad(long rows, boolean isSame, PrefixDigest digest) {
                 makers = conversions.stream()
                         .filter(one -> stored.equals(digests.get(one)))
                         .toList();
+                if (sequence + 1 == written && !makers.isEmpty()) {
+                    WrittenBatch last = recall(table, producer, sequence);
+                    Conversion maker = makers.getFirst();
+                    columns = WrittenColumns.find(last, maker, requireNonNull(remade.batches().get(maker)));
+                }
             } else if (isSame && sequence >= Math.max(stored.batches(), written - REMEMBERED_BATCHES)) {
                 makers = conversion.makersOf(recall(table, producer, sequence), remade.chunk());
             } else {
@@ -77,7 +87,11 @@ record EarlierLoad(long rows, boolean isSame, PrefixDigest digest) {
         }
         // A finished file stays loaded when the table gains one of its columns.
         isSame &= sequence == written && (!lacksColumns || rows == rowCount);
-        return new EarlierLoad(rows, isSame, digests.getOrDefault(own, PrefixDigest.EMPTY));
+        return new EarlierLoad(rows, isSame, digests.getOrDefault(own, PrefixDigest.EMPTY), columns);
+    }
+
+    EarlierLoad writtenAs(Optional<WrittenColumns> known) {
+        return new EarlierLoad(rows, isSame, digest, known);
     }
 
     /** Whether all that earlier runs wrote can be compared. If not, even the number of their rows is unknown. */

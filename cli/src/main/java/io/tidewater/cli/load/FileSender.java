@@ -31,7 +31,7 @@ final class FileSender {
     private final LoadOptions options;
     private final Conversion conversion;
     private final List<CompletableFuture<WriteAck>> acknowledgments = new ArrayList<>();
-    private EarlierLoad earlier = new EarlierLoad(0, true, PrefixDigest.EMPTY);
+    private EarlierLoad earlier = EarlierLoad.NONE;
 
     /** The file, read as far as earlier runs have written it. */
     private @Nullable RecordReader rest;
@@ -63,8 +63,8 @@ final class FileSender {
         }
     }
 
-    long skippedRows() {
-        return earlier.rows();
+    EarlierLoad earlier() {
+        return earlier;
     }
 
     /** Once the file is sent: all its batches, or none if an earlier run wrote some. */
@@ -156,9 +156,14 @@ final class FileSender {
         try {
             long rowCount = checked.findings().rowCount();
             earlier = EarlierLoad.compare(records, conversion, rowCount, table, producer);
-            boolean isSame = earlier.isSame()
-                    || LostColumns.progressOf(file, options, table, producer, isAllText)
-                            .anyMatch(new LostColumns.Progress(earlier.rows(), rowCount)::equals);
+            boolean isSame = earlier.isSame();
+            if (!isSame) {
+                Optional<LostColumns.Progress> before = LostColumns.progressOf(file, options, table, producer, isAllText)
+                        .filter(done -> done.writtenRows() == earlier.rows() && done.rowCount() == rowCount)
+                        .findFirst();
+                isSame = before.isPresent();
+                earlier = earlier.writtenAs(before.flatMap(LostColumns.Progress::columns));
+            }
             checked.version().requireCurrent();
             rest = isSame ? records : null;
             isCutAsText = isAllText;

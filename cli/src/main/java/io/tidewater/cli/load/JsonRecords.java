@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.RawValues;
 import java.io.IOException;
@@ -92,7 +91,7 @@ final class JsonRecords implements RecordReader {
                 indexes.put(name, names.size());
                 ofJson.set(
                         names.size(),
-                        schema != null && schema.find(name).map(Column::syntax).isPresent());
+                        schema != null && ColumnNames.meantBy(name, schema).stream().anyMatch(column -> column.syntax() != null));
                 names.add(name);
                 values.add(null);
             }

@@ -14,16 +14,13 @@ import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.engine.duck.EmbeddedDatabase;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -37,7 +34,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.function.IOSupplier;
 import org.apache.commons.io.function.Uncheck;
 
@@ -52,37 +48,18 @@ public final class Loader {
     private static final int FILES_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final long MAX_KEPT_BYTES = 1L << 30;
 
-    /**
-     * A file with its producer's ID, and the one that it would have without its folders.
-     *
-     * @param contentMarker a producer without batches, which every load of a file with this content and these folders opens
-     */
-    private record Identity(FileVersion version, String plainId, String id, String contentMarker) {
-        /** A producer without batches, which every load of a file with this name and these folders opens. */
-        String nameMarker() {
-            Path file = version.path();
-            return "load-name-"
-                    + HexFormat.of()
-                            .formatHex(
-                                    digestOfName(file, FolderRecords.foldersOf(file))
-                                            .digest(),
-                                    0,
-                                    16);
-        }
-    }
-
     private sealed interface Prepared {
-        Identity identity();
+        FileIdentity identity();
     }
 
-    private record Passed(Identity identity, ValidatedFile checked) implements Prepared {}
+    private record Passed(FileIdentity identity, ValidatedFile checked) implements Prepared {}
 
     /** It is refused, unless earlier runs have loaded all of it. */
-    private record LacksValue(Identity identity, Throwable missing, IOException refusal) implements Prepared {}
+    private record LacksValue(FileIdentity identity, Throwable missing, IOException refusal) implements Prepared {}
 
     private record Sent(Token token, List<String> summary) {}
 
-    private record Sending(Identity identity, int partition, CompletableFuture<Sent> result) {}
+    private record Sending(FileIdentity identity, int partition, CompletableFuture<Sent> result) {}
 
     private final Queue<Sending> sending = new ArrayDeque<>();
     private final TidewaterClient client;
@@ -201,11 +178,11 @@ public final class Loader {
     private static Prepared prepare(FileVersion version, ValidatedFile.Checker checker, List<LaterColumn> later) {
         Path file = version.path();
         List<String> folders = FolderRecords.foldersOf(file);
-        CompletableFuture<String> plainId = inBackground(() -> producerId(file, List.of()));
-        CompletableFuture<String> id = folders.isEmpty() ? plainId : inBackground(() -> producerId(file, folders));
+        CompletableFuture<String> plainId = inBackground(() -> FileIdentity.producerId(file, List.of()));
+        CompletableFuture<String> id = folders.isEmpty() ? plainId : inBackground(() -> FileIdentity.producerId(file, folders));
         CompletableFuture<String> marker =
-                inBackground(() -> "load-content-" + digestOfContent(file, digestOfFolders(folders)));
-        Supplier<Identity> identity = () -> new Identity(version, plainId.join(), id.join(), marker.join());
+                inBackground(() -> FileIdentity.contentMarkerOf(file, folders));
+        Supplier<FileIdentity> identity = () -> new FileIdentity(version, plainId.join(), id.join(), marker.join());
         try {
             ValidatedFile checked = checker.check(version, later);
             return new Passed(identity.get(), checked);
@@ -220,7 +197,7 @@ public final class Loader {
 
     private void startSending(Prepared prepared, Table table) throws IOException {
         // A second holder of a producer's ID would fence the first.
-        Identity file = prepared.identity();
+        FileIdentity file = prepared.identity();
         finishThrough(other -> other.identity().plainId().equals(file.plainId())
                 || other.identity().contentMarker().equals(file.contentMarker())
                 || other.identity().nameMarker().equals(file.nameMarker()));
@@ -240,25 +217,20 @@ public final class Loader {
         ValidatedFile checked = passed.checked();
         FileSender sender = new FileSender(checked, table, producer, options);
         List<String> notes = new ArrayList<>(checked.notes());
+        List<Turn> turns;
         try {
             finishThrough(other -> other.partition() == producer.partition());
             sender.skipWhatIsWritten();
-            Optional<String> removed = guard.findRemoved(checked, sender.skippedRows(), table, producer.partition());
-            if (removed.isPresent() && guard.loadsAgain()) {
+            Optional<RepeatGuard.Loss> loss = guard.findLoss(checked, sender.earlier(), table);
+            if (loss.isPresent() && loss.get().isProved() && guard.loadsAgain()) {
                 sender.abandon();
                 producer.close();
-                return send(passed, table, table.producer(successorOf(producer.id())));
-            } else if (removed.isPresent()) {
-                notes.add(guard.requireAllowed(checked.path(), removed.get()));
-            } else if (producer.nextSequence() == 0) {
-                guard.requireNoRepeat(
-                        checked,
-                        passed.identity().nameMarker(),
-                        passed.identity().contentMarker(),
-                        table);
+                return send(passed, table, table.producer(FileIdentity.successorOf(producer.id())));
             }
-            table.producer(passed.identity().nameMarker()).close();
-            table.producer(passed.identity().contentMarker()).close();
+            if (loss.isPresent()) {
+                notes.add(guard.requireAllowed(checked.path(), loss.get()));
+            }
+            turns = guard.admit(checked, passed.identity(), producer, sender.earlier().rows(), table, this::report);
         } catch (IOException | RuntimeException e) {
             sender.abandon();
             producer.close();
@@ -267,10 +239,12 @@ public final class Loader {
         return new Sending(passed.identity(), producer.partition(), inBackground(() -> {
             try (producer) {
                 Token token = sender.send(this::report);
-                guard.requireVisible(checked, sender.allBatches(), table, producer.partition())
-                        .ifPresent(notes::add);
+                turns.forEach(Turn::end);
+                guard.requireVisible(checked, sender, table, producer).ifPresent(notes::add);
                 long rowCount = checked.findings().rowCount();
-                return new Sent(token, summaryOf(checked.version(), rowCount, sender.skippedRows(), notes));
+                return new Sent(token, summaryOf(checked.version(), rowCount, sender.earlier().rows(), notes));
+            } finally {
+                turns.forEach(Turn::abandon);
             }
         }));
     }
@@ -293,8 +267,9 @@ public final class Loader {
                         done.writtenRows(),
                         done.rowCount()));
             }
-            Optional<String> removed = guard.findRemoved(table);
-            List<String> notes = removed.isEmpty() ? List.of() : List.of(guard.requireAllowed(file, removed.get()));
+            Optional<RepeatGuard.Loss> loss = guard.findLoss(table);
+            List<String> notes = loss.isEmpty() ? List.of() : List.of(guard.requireAllowed(file, loss.get()));
+            RepeatGuard.mark(lacking.identity(), table);
             Sent sent = new Sent(
                     FileSender.flush(file, table, producer),
                     summaryOf(version, done.rowCount(), done.rowCount(), notes));
@@ -338,7 +313,7 @@ public final class Loader {
     }
 
     /** Files that differ only in their {@code column=value} folders hold different rows. Releases before 0.3.0 ignored those. */
-    private static Producer producerOf(Identity file, boolean hasFolderColumns, Table table) throws IOException {
+    private static Producer producerOf(FileIdentity file, boolean hasFolderColumns, Table table) throws IOException {
         Producer plain = latestProducer(file.plainId(), table);
         if (file.id().equals(file.plainId()) || (plain.nextSequence() > 0 && !hasFolderColumns)) {
             return plain;
@@ -353,20 +328,15 @@ public final class Loader {
         return latestProducer(file.id(), table);
     }
 
-    /** A file gets the next of a series of IDs each time that {@code --again} loads it anew. */
     private static Producer latestProducer(String id, Table table) {
         Producer producer = table.producer(id);
         if (producer.nextSequence() == 0
-                || !Deadline.awaitWithoutLimit(table.status(successorOf(id), StatusRequest.LATEST_SEQUENCE))
+                || !Deadline.awaitWithoutLimit(table.status(FileIdentity.successorOf(id), StatusRequest.LATEST_SEQUENCE))
                         .written()) {
             return producer;
         }
         producer.close();
-        return latestProducer(successorOf(id), table);
-    }
-
-    private static String successorOf(String id) {
-        return "load-again-" + DigestUtils.sha256Hex(id).substring(0, 32);
+        return latestProducer(FileIdentity.successorOf(id), table);
     }
 
     private static <T> CompletableFuture<T> inBackground(IOSupplier<T> work) {
@@ -401,27 +371,6 @@ public final class Loader {
         if (System.nanoTime() - progressNanos >= PROGRESS_NANOS) {
             progressNanos = System.nanoTime();
             progress.println(line);
-        }
-    }
-
-    private static MessageDigest digestOfFolders(List<String> folders) {
-        MessageDigest digest = DigestUtils.getSha256Digest();
-        folders.forEach(folder -> DigestUtils.updateDigest(digest, folder + "/"));
-        return digest;
-    }
-
-    private static MessageDigest digestOfName(Path file, List<String> folders) {
-        return DigestUtils.updateDigest(
-                digestOfFolders(folders), file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/");
-    }
-
-    static String producerId(Path file, List<String> folders) throws IOException {
-        return "load-1-" + digestOfContent(file, digestOfName(file, folders));
-    }
-
-    private static String digestOfContent(Path file, MessageDigest begun) throws IOException {
-        try (InputStream content = RecordReader.bytesOf(file)) {
-            return HexFormat.of().formatHex(DigestUtils.digest(begun, content), 0, 16);
         }
     }
 }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** Recognises what earlier runs wrote of a file with columns that have been dropped or renamed since. */
 final class LostColumns {
-    record Progress(long writtenRows, long rowCount) {}
+    record Progress(long writtenRows, long rowCount, Optional<WrittenColumns> columns) {}
 
     private LostColumns() {}
 
@@ -43,7 +43,7 @@ final class LostColumns {
                     Survey.of(surveyed, before, then, null, _ -> {}).findings(List.of());
             Conversion asThen = new Conversion(before, found.readings(), then);
             EarlierLoad written = EarlierLoad.compare(compared, asThen, found.rowCount(), table, producer);
-            return written.isSame() ? Optional.of(new Progress(written.rows(), found.rowCount())) : Optional.empty();
+            return written.isSame() ? Optional.of(new Progress(written.rows(), found.rowCount(), written.columns())) : Optional.empty();
         } catch (IOException | UncheckedIOException _) {
             // No run can have loaded the file under this schema.
             return Optional.empty();

@@ -1,21 +1,25 @@
 package io.tidewater.cli.load;
 
+import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
+import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.Map;
+import java.util.ArrayList;
+import java.time.Duration;
+import io.tidewater.client.Producer;
 import io.tidewater.cli.api.Api;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.protocol.StatusRequest;
-import io.tidewater.core.protocol.WriteAck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +28,28 @@ import org.jspecify.annotations.Nullable;
  * written, so wherever the table could differ from that, the file's rows are looked up in it. Any thread may call.
  */
 public final class RepeatGuard {
+    /** That the table may lack rows which were written. A lookup that fails proves nothing. */
+    record Loss(String description, boolean isProved) {}
+
+    /** Opened if the table had no rows when a load that leaves markers first met it. */
+    private static final String ALL_FILES_MARKED = "load-marks-all";
+
+    /** For lookups that only spare a longer way to the same answer. */
+    private static final Duration SHORTCUT_TIME = Duration.ofSeconds(5);
+
+    private static final int ROWS_AFTER_REMOVALS = 1_000;
+
+    /** Without the read right there is no shortcut, and the longer way takes two calls for each line. */
+    private static final int MAX_ROWS_UNSEEN = 10_000;
+
     private final TidewaterClient client;
     private final Api api;
     private final LoadOptions options;
     private final boolean loadsAgain;
     private final boolean allowsMissing;
 
-    /** The markers that this run is the first to set. Files that are given together are not versions of one. */
-    private final Set<String> newNames = ConcurrentHashMap.newKeySet();
+    /** The last turn of each name that only this run has used. Files that are given together are not versions of one. */
+    private final Map<String, Integer> newNames = new ConcurrentHashMap<>();
 
     // Guarded by this.
     private @Nullable RowSearch search;
@@ -54,18 +72,78 @@ public final class RepeatGuard {
         return loadsAgain;
     }
 
-    /** For a file of which nothing is written. The markers tell whether a load has met its name or its content before. */
-    void requireNoRepeat(ValidatedFile file, String nameMarker, String contentMarker, Table table) throws IOException {
-        if (!wasOpened(nameMarker, table)) {
-            newNames.add(nameMarker);
+    /**
+     * Claims the file's content and name, and fails if its unwritten rows would repeat those of another load.
+     *
+     * @return the turns, which last until the rows are written
+     */
+    List<Turn> admit(
+            ValidatedFile file,
+            FileIdentity identity,
+            Producer producer,
+            long writtenRows,
+            Table table,
+            Consumer<String> progress)
+            throws IOException {
+        if (writtenRows == file.findings().rowCount() || isKeyed(table)) {
+            mark(identity, table);
+            return List.of();
         }
-        boolean isCopy = wasOpened(contentMarker, table);
-        if (loadsAgain || (newNames.contains(nameMarker) && !isCopy) || isKeyed(table)) {
-            return;
+        List<Turn> turns = new ArrayList<>();
+        try {
+            // Every load takes them in this order, so no two wait for each other.
+            for (String marker : List.of(identity.contentMarker(), identity.nameMarker())) {
+                turns.add(Turn.take(
+                        table,
+                        marker + "-turn",
+                        producer.id(),
+                        () -> progress.accept(file.path() + ": waiting for another load of this name or content")));
+            }
+            if (!loadsAgain && writtenRows == 0) {
+                requireNoRepeat(file, identity, turns.getLast(), table);
+            } else if (!loadsAgain && turns.stream().anyMatch(Turn::followsAnother)) {
+                requireAbsent(file, writtenRows, turns.getFirst().followsAnother(), table);
+            }
+            mark(identity, table);
+            if (!turns.stream().allMatch(Turn::beginWriting)) {
+                throw new IOException(file.path()
+                        + ": another load of this name or content took over while this one was silent. Nothing was added. Run the load again");
+            }
+            return turns;
+        } catch (IOException | RuntimeException e) {
+            turns.forEach(Turn::end);
+            throw e;
         }
+    }
+
+    /** The markers tell later loads that one has met the file's name or its content. */
+    static void mark(FileIdentity identity, Table table) {
+        Stream.of(identity.nameMarker(), identity.contentMarker())
+                .map(table::openFirst)
+                .toList()
+                .forEach(Deadline::awaitWithoutLimit);
+    }
+
+    private void requireNoRepeat(ValidatedFile file, FileIdentity identity, Turn ofName, Table table)
+            throws IOException {
+        String name = identity.nameMarker();
+        boolean isCopy = wasOpened(identity.contentMarker(), table);
+        boolean isNew = wasOpened(name, table)
+                ? Objects.equals(newNames.get(name), ofName.number() - 1)
+                : !hasGrownUnmarked(file, identity, table);
+        if (isNew) {
+            newNames.put(name, ofName.number());
+        }
+        if (isCopy || !isNew) {
+            requireAbsent(file, 0, isCopy, table);
+        }
+    }
+
+    private void requireAbsent(ValidatedFile file, long fromRow, boolean isCopy, Table table) throws IOException {
         String found;
         try {
-            long present = count(file, file.findings().rowCount(), table, OptionalInt.empty());
+            RowSearch in = searchOf(table);
+            long present = count(file, fromRow, file.findings().rowCount(), table, rows -> in.countAlike(rows, null));
             if (present == 0) {
                 return;
             }
@@ -81,59 +159,88 @@ public final class RepeatGuard {
                                 .formatted(file.path(), found));
     }
 
-    private static boolean wasOpened(String marker, Table table) {
-        return Deadline.awaitWithoutLimit(table.status(marker, StatusRequest.LATEST_SEQUENCE))
-                        .generation()
-                > 0;
-    }
-
-    /** Says what the table lacks of the file's first rows, which earlier runs wrote. */
-    Optional<String> findRemoved(ValidatedFile file, long rows, Table table, int partition) throws IOException {
-        if (rows == 0 || !searchOf(table).facts().mayHaveRemoved()) {
-            return Optional.empty();
+    /** Whether a release that left no markers loaded the file's beginning, and the table may still have that. */
+    private boolean hasGrownUnmarked(ValidatedFile file, FileIdentity identity, Table table) throws IOException {
+        if (RecordReader.isParquet(file.path()) || wasOpened(ALL_FILES_MARKED, table)) {
+            return false;
         }
         try {
-            long missing = rows - count(file, rows, table, OptionalInt.of(partition));
-            return Optional.of(String.format(
-                            Locale.ROOT,
-                            "the table no longer has %,d of the %,d rows that an earlier run loaded",
-                            missing,
-                            rows))
-                    .filter(_ -> missing > 0);
+            RowSearch in = searchOf(table);
+            if (!in.facts().isReadable()) {
+                return file.findings().rowCount() <= MAX_ROWS_UNSEEN && Beginnings.wasAnyLoaded(identity, table);
+            }
+            if (in.isEmpty(SHORTCUT_TIME)) {
+                Deadline.awaitWithoutLimit(table.openFirst(ALL_FILES_MARKED));
+                return false;
+            }
+            // Unless rows were removed, an earlier load has left the first one.
+            long tried = in.facts().mayHaveRemoved() ? ROWS_AFTER_REMOVALS : 1;
+            if (count(file, 0, tried, table, rows -> in.countAlike(rows, SHORTCUT_TIME)) == 0) {
+                return false;
+            }
+        } catch (TidewaterException _) {
+            // The producers give the answer without SQL or the store.
+        }
+        return Beginnings.wasAnyLoaded(identity, table);
+    }
+
+    private static boolean wasOpened(String marker, Table table) {
+        return Deadline.awaitWithoutLimit(Turn.read(table, marker)) > 0;
+    }
+
+    /** Of the file's first rows, which earlier runs wrote. */
+    Optional<Loss> findLoss(ValidatedFile file, EarlierLoad earlier, Table table) throws IOException {
+        long written = earlier.rows();
+        if (written == 0 || !searchOf(table).facts().mayHaveRemoved()) {
+            return Optional.empty();
+        }
+        RowSearch in = searchOf(table);
+        try {
+            long missing = written - count(file, 0, written, table, rows -> in.countKept(rows, earlier.columns()));
+            String description = String.format(
+                    Locale.ROOT, "the table no longer has %,d of the %,d rows that an earlier run loaded", missing, written);
+            return missing == 0 ? Optional.empty() : Optional.of(new Loss(description, true));
         } catch (TidewaterException e) {
-            return Optional.of(
+            return Optional.of(new Loss(
                     "the table may have lost rows that an earlier run loaded, and they cannot be looked up (%s)"
-                            .formatted(e.getMessage()));
+                            .formatted(e.getMessage()),
+                    false));
         }
     }
 
     /** The same for a file whose rows no longer fit the table's columns. */
-    Optional<String> findRemoved(Table table) throws IOException {
+    Optional<Loss> findLoss(Table table) throws IOException {
         return searchOf(table).facts().mayHaveRemoved()
-                ? Optional.of(
-                        "the table may have lost rows that an earlier run loaded, and its columns have changed too much to look them up")
+                ? Optional.of(new Loss(
+                        "the table may have lost rows that an earlier run loaded, and its columns have changed too much to look them up",
+                        false))
                 : Optional.empty();
     }
 
     /** Gives the note for the file's summary, if the load may go on. */
-    String requireAllowed(Path file, String removed) throws IOException {
+    String requireAllowed(Path file, Loss loss) throws IOException {
         if (!allowsMissing) {
-            throw new IOException(
-                    "%s: %s. Nothing was added. Pass --again to add the whole file again, or --allow-missing to go on without them"
-                            .formatted(file, removed));
+            throw new IOException("%s: %s. Nothing was added. %s"
+                    .formatted(
+                            file,
+                            loss.description(),
+                            loss.isProved()
+                                    ? "Pass --again to add the whole file again, or --allow-missing to go on without them"
+                                    : "Run the load again once they can be looked up, or pass --allow-missing to go on without knowing"));
         }
-        return removed;
+        return loss.description();
     }
 
     /**
      * For a file that is written whole. Under a primary key, a row can lose to a deleted or an earlier one of its own version.
      *
-     * @param sent its batches, if this run has sent them all
      * @return a note for the file's summary
      */
-    Optional<String> requireVisible(ValidatedFile file, List<WriteAck> sent, Table table, int partition)
+    Optional<String> requireVisible(ValidatedFile file, FileSender sender, Table table, Producer producer)
             throws IOException {
-        if (!isKeyed(table)) {
+        // Once its rows have been seen to win, whatever stands in their place came later.
+        String hasWon = producer.id() + "-won";
+        if (!isKeyed(table) || wasOpened(hasWon, table)) {
             return Optional.empty();
         }
         RowSearch in = searchOf(table);
@@ -144,9 +251,12 @@ public final class RepeatGuard {
         }
         long hidden;
         try {
-            hidden = in.facts().versionColumn() == null || in.provesLive(sent)
+            Optional<WrittenColumns> written = sender.earlier().rows() > 0
+                    ? sender.earlier().columns()
+                    : Optional.of(WrittenColumns.of(file.findings().conversion(table.schema(), options)));
+            hidden = in.facts().versionColumn() == null || in.provesLive(sender.allBatches())
                     ? 0
-                    : rows - count(file, rows, table, OptionalInt.of(partition));
+                    : rows - count(file, 0, rows, table, some -> in.countWinners(some, written, producer.partition()));
         } catch (TidewaterException e) {
             if (!allowsMissing) {
                 throw new IOException(
@@ -157,6 +267,7 @@ public final class RepeatGuard {
             return Optional.of("it is not known whether its rows won over others with their keys: " + e.getMessage());
         }
         if (hidden == 0) {
+            Deadline.awaitWithoutLimit(table.openFirst(hasWon));
             return Optional.empty();
         }
         String note = String.format(
@@ -171,9 +282,8 @@ public final class RepeatGuard {
         return Optional.of(note);
     }
 
-    /** How many of the file's first rows the table has. */
-    private long count(ValidatedFile file, long rows, Table table, OptionalInt partition) throws IOException {
-        RowSearch in = searchOf(table);
+    /** Adds up what a lookup finds of a range of the file's rows. */
+    private long count(ValidatedFile file, long from, long to, Table table, ToLongFunction<RowSearch.Rows> lookup) throws IOException {
         Conversion conversion = file.findings().conversion(table.schema(), options);
         long found = 0;
         try (RecordReader records = RecordReader.open(file.path(), options, table.schema())) {
@@ -182,10 +292,12 @@ public final class RepeatGuard {
                     .map(List::stream)
                     .orElseGet(() -> Chunks.of(records).map(conversion::toBatch))
                     .iterator();
-            for (long left = rows; left > 0 && batches.hasNext(); ) {
+            for (long passed = 0; passed < to && batches.hasNext(); ) {
                 ColumnBatch batch = batches.next();
-                found += in.count(batch, (int) Math.min(left, batch.rowCount()), partition);
-                left -= batch.rowCount();
+                int first = Math.clamp(from - passed, 0, batch.rowCount());
+                int end = Math.clamp(to - passed, 0, batch.rowCount());
+                found += first < end ? lookup.applyAsLong(new RowSearch.Rows(batch, first, end, conversion)) : 0;
+                passed += batch.rowCount();
             }
         }
         return found;

@@ -1,5 +1,9 @@
 package io.tidewater.cli.load;
 
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -20,7 +24,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,67 +36,132 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
 
     private static final int MAX_RANGES = 100;
 
+    /** Rows of a file, as a conversion makes them now. */
+    record Rows(ColumnBatch batch, int from, int to, Conversion conversion) {}
+
+    /** How many of the rows the table may have from a file like theirs, which can have had fewer columns. It has no primary key. */
+    long countAlike(Rows rows, @Nullable Duration timeout) {
+        Lookup lookup = new Lookup(rows);
+        Query query = lookup.where(lookup.sameValues(Optional.empty()));
+        return count(timeout == null ? query : query.timeout(timeout));
+    }
+
     /**
-     * How many of the batch's first rows the table has. Under a primary key, a row also counts if a higher version or a later
-     * write has replaced it.
-     *
-     * @param partition that to which the rows were written, if they were
+     * How many of the rows have not been removed, wherever they lie now. Under a primary key, a row also counts if one of its version
+     * or a higher one stands in its place.
      */
-    long count(ColumnBatch batch, int rows, OptionalInt partition) {
-        List<Object> params = new ArrayList<>();
-        List<String> lists = new ArrayList<>();
-        List<String> conditions = new ArrayList<>(List.of("true"));
-        List<String> sameValues = new ArrayList<>(List.of("true"));
-        for (int index = 0; index < batch.columnCount(); index++) {
-            Column column = table.schema().find(batch.fieldId(index)).orElseThrow();
-            String name = Identifiers.quote(column.name());
-            ColumnVector vector = batch.column(index);
-            List<@Nullable Object> values = new ArrayList<>();
-            IntStream.range(0, rows).forEach(row -> values.add(vector.valueAt(row)));
-            List<Object> sorted = BOUNDED.contains(column.type().kind()) && !vector.hasNulls()
-                    ? values.stream().map(Objects::requireNonNull).sorted().toList()
-                    : List.of();
-            // The planner would take seconds over a list with a parameter for each value.
-            params.add(jsonOf(values));
-            lists.add((column.type().kind() == Kind.BLOB ? "from_base64(%s) AS %s" : "%s::" + column.type() + " AS %s")
-                    .formatted("unnest(json_extract_string($%s::TEXT, '$[*]'))".formatted(params.size()), name));
+    long countKept(Rows rows, Optional<WrittenColumns> written) {
+        Lookup lookup = new Lookup(rows);
+        return count(lookup.where(
+                facts.primaryKey().isEmpty()
+                        ? lookup.sameValues(written)
+                        : lookup.sameKey() + (facts.versionColumn() == null ? "" : " AND " + version(">="))));
+    }
+
+    /** How many of the rows are visible, or have given way to a higher version or a later write. The table has a version column. */
+    long countWinners(Rows rows, Optional<WrittenColumns> written, int partition) {
+        Lookup lookup = new Lookup(rows);
+        // The rows of edits lie beyond the last partition, and rank as if they were in it.
+        String isLater = "t._partition " + (partition == table.partitionCount() - 1 ? ">= " : "= ") + partition;
+        return count(lookup.where("%s AND (%s OR (%s AND (%s OR (%s))))"
+                .formatted(lookup.sameKey(), version(">"), version("="), isLater, lookup.sameValues(written))));
+    }
+
+    boolean isEmpty(Duration timeout) {
+        return count(Query.of("SELECT count(*) FROM (SELECT 1 FROM %s LIMIT 1)".formatted(Identifiers.quote(table.name())))
+                        .timeout(timeout))
+                == 0;
+    }
+
+    private String version(String comparison) {
+        String name = Identifiers.quote(Objects.requireNonNull(facts.versionColumn()));
+        return "t.%s %s f.%s".formatted(name, comparison, name);
+    }
+
+    /** One statement, in which {@code f} is the file's rows and {@code t} the table. */
+    private final class Lookup {
+        private final Rows rows;
+        private final List<Object> params = new ArrayList<>();
+        private final List<String> lists = new ArrayList<>();
+
+        /** By field ID. A batch leaves out a column that is null in all its rows. */
+        private final Map<Integer, List<@Nullable Object>> values = new HashMap<>();
+
+        Lookup(Rows rows) {
+            this.rows = rows;
+            for (int index = 0; index < rows.batch.columnCount(); index++) {
+                Column column = table.schema().find(rows.batch.fieldId(index)).orElseThrow();
+                ColumnVector vector = rows.batch.column(index);
+                List<@Nullable Object> listed = new ArrayList<>();
+                IntStream.range(rows.from, rows.to).forEach(row -> listed.add(vector.valueAt(row)));
+                values.put(column.fieldId(), listed);
+                // The planner would take seconds over a list with a parameter for each value.
+                params.add(jsonOf(listed));
+                lists.add((column.type().kind() == Kind.BLOB ? "from_base64(%s) AS %s" : "%s::" + column.type() + " AS %s")
+                        .formatted(
+                                "unnest(json_extract_string($%s::TEXT, '$[*]'))".formatted(params.size()),
+                                Identifiers.quote(column.name())));
+            }
+            if (lists.isEmpty()) {
+                lists.add("unnest(range(%s))".formatted(rows.to - rows.from));
+            }
+        }
+
+        String sameKey() {
+            return facts.primaryKey().stream()
+                    .map(name -> sameAndBounded(table.schema().find(name).orElseThrow()))
+                    .collect(joining(" AND "));
+        }
+
+        /** Unless it is known how the rows were written, a column that was ever added may be null, and one without values may hold any. */
+        String sameValues(Optional<WrittenColumns> written) {
+            List<String> conditions = new ArrayList<>(List.of("true"));
+            Set<Integer> inFile = WrittenColumns.of(rows.conversion).filled();
             boolean isKeyed = !facts.primaryKey().isEmpty();
-            boolean identifies = !isKeyed || facts.primaryKey().contains(column.name());
-            String same = (!isKeyed && facts.wasReal(column)
+            for (Column column : table.schema().columns()) {
+                int field = column.fieldId();
+                String isNull = "t.%s IS NULL".formatted(Identifiers.quote(column.name()));
+                boolean hasValues = values.containsKey(field);
+                if (written.isEmpty()) {
+                    if (hasValues && !isKeyed && facts.wasAdded(column)) {
+                        conditions.add("(%s OR %s)".formatted(isNull, same(column)));
+                    } else if (hasValues) {
+                        conditions.add(isKeyed ? same(column) : sameAndBounded(column));
+                    }
+                } else if (!written.get().filled().contains(field)) {
+                    written.get().schema().find(field).ifPresent(_ -> conditions.add(isNull));
+                } else if (inFile.contains(field)) {
+                    conditions.add(!hasValues ? isNull : isKeyed ? same(column) : sameAndBounded(column));
+                }
+            }
+            return String.join(" AND ", conditions);
+        }
+
+        Query where(String condition) {
+            return Query.of(
+                    "SELECT count(*) FROM (SELECT %s) f WHERE EXISTS (SELECT 1 FROM %s t WHERE %s)"
+                            .formatted(String.join(", ", lists), Identifiers.quote(table.name()), condition),
+                    params.toArray());
+        }
+
+        private String same(Column column) {
+            String name = Identifiers.quote(column.name());
+            return (facts.primaryKey().isEmpty() && facts.wasReal(column)
                             ? "TRY_CAST(t.%s AS REAL) IS NOT DISTINCT FROM TRY_CAST(f.%s AS REAL)"
                             : "t.%s IS NOT DISTINCT FROM f.%s")
                     .formatted(name, name);
-            boolean mayBeUnfilled = !isKeyed && facts.wasAdded(column);
-            (identifies ? conditions : sameValues)
-                    .add(mayBeUnfilled ? "(t.%s IS NULL OR %s)".formatted(name, same) : same);
-            if (identifies && !mayBeUnfilled && !sorted.isEmpty()) {
-                params.addAll(List.of(sorted.getFirst(), sorted.getLast()));
-                conditions.add("t.%s BETWEEN $%s AND $%s".formatted(name, params.size() - 1, params.size()));
+        }
+
+        private String sameAndBounded(Column column) {
+            List<@Nullable Object> listed = Objects.requireNonNull(values.get(column.fieldId()));
+            if (!BOUNDED.contains(column.type().kind()) || listed.stream().anyMatch(Objects::isNull)) {
+                return same(column);
             }
+            List<Object> sorted = listed.stream().map(Objects::requireNonNull).sorted().toList();
+            params.addAll(List.of(sorted.getFirst(), sorted.getLast()));
+            return "%s AND t.%s BETWEEN $%s AND $%s"
+                    .formatted(same(column), Identifiers.quote(column.name()), params.size() - 1, params.size());
         }
-        String isInPartition = partition.isPresent() ? "t._partition = " + partition.getAsInt() : "true";
-        String version = facts.versionColumn() == null ? null : Identifiers.quote(facts.versionColumn());
-        conditions.add(
-                version == null
-                        ? isInPartition
-                        : "(t.%s > f.%s OR (t.%s = f.%s AND (%s OR (%s))))"
-                                .formatted(
-                                        version,
-                                        version,
-                                        version,
-                                        version,
-                                        isInPartition,
-                                        String.join(" AND ", sameValues)));
-        if (lists.isEmpty()) {
-            lists.add("unnest(range(%s))".formatted(rows));
-        }
-        return count(Query.of(
-                "SELECT count(*) FROM (SELECT %s) f WHERE EXISTS (SELECT 1 FROM %s t WHERE %s)"
-                        .formatted(
-                                String.join(", ", lists),
-                                Identifiers.quote(table.name()),
-                                String.join(" AND ", conditions)),
-                params.toArray()));
     }
 
     /** True only if every row of these batches is live. It takes one small statement, and needs no values. */

@@ -73,7 +73,7 @@ class LoadTest {
         }
         try (var client = TidewaterClient.builder(cluster.nativeAddresses()).build()) {
             client.table("readings")
-                    .producer(Loader.producerId(file, List.of()))
+                    .producer(FileIdentity.producerId(file, List.of()))
                     .close();
         }
         first.join();

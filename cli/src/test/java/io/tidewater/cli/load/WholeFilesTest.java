@@ -374,7 +374,7 @@ class WholeFilesTest {
         try (TidewaterClient client =
                 TidewaterClient.builder(cluster.nativeAddresses()).build()) {
             Table table = client.table("resumed");
-            try (Producer earlier = table.producer(Loader.producerId(Path.of(file), List.of()))) {
+            try (Producer earlier = table.producer(FileIdentity.producerId(Path.of(file), List.of()))) {
                 BatchBuilder all = table.newBatch();
                 IntStream.range(0, 50_000).forEach(_ -> all.addRow(1L));
                 earlier.send(all.buildForWrite());
@@ -395,7 +395,7 @@ class WholeFilesTest {
                         TidewaterClient.builder(cluster.nativeAddresses()).build();
                 RecordReader records = RecordReader.open(file, options, null)) {
             Table table = client.table("widened");
-            try (Producer killed = table.producer(Loader.producerId(file, List.of()))) {
+            try (Producer killed = table.producer(FileIdentity.producerId(file, List.of()))) {
                 BatchBuilder first = table.newBatch();
                 IntStream.range(0, records.nextChunk().size()).forEach(_ -> first.addRow(1));
                 killed.send(first.buildForWrite());
@@ -552,7 +552,7 @@ class WholeFilesTest {
             Table table = client.table(name);
             ValidatedFile checked = new ValidatedFile.Checker(table.schema(), options, 0, _ -> {})
                     .check(FileVersion.of(file), List.of());
-            try (Producer producer = table.producer(Loader.producerId(file, List.of()))) {
+            try (Producer producer = table.producer(FileIdentity.producerId(file, List.of()))) {
                 new FileSender(checked, table, producer, options)
                         .send(_ -> Uncheck.run(() -> bytes.write(UTF_8.encode(text), position)));
             }
@@ -657,7 +657,7 @@ class WholeFilesTest {
             Table table = client.table(name);
             try (RecordReader surveyed = RecordReader.open(file, options, table.schema());
                     RecordReader records = RecordReader.open(file, options, table.schema(), isAllText);
-                    Producer killed = table.producer(Loader.producerId(file, List.of()))) {
+                    Producer killed = table.producer(FileIdentity.producerId(file, List.of()))) {
                 Survey.Findings found = Survey.of(surveyed, table.schema(), options, null, _ -> {})
                         .findings(List.of());
                 Conversion conversion = new Conversion(table.schema(), found.readings(), options, isOfAnEarlierRelease);
