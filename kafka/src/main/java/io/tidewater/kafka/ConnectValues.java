@@ -68,6 +68,10 @@ final class ConnectValues {
      * @throws IllegalArgumentException if it does not fit; nothing is added then
      */
     static void add(ColumnBuilder column, @Nullable Schema schema, Object value, @Nullable TimeUnit epochUnit) {
+        if (value instanceof String digits && JsonSchemas.holdsDigits(schema)) {
+            add(column, null, JsonSchemas.numberIn(digits), epochUnit);
+            return;
+        }
         Kind kind = column.column().type().kind();
         boolean isTime = kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
         Column.Syntax syntax = column.column().syntax();
@@ -98,7 +102,7 @@ final class ConnectValues {
             throw new IllegalArgumentException(
                     "bytes need a BLOB column, or a converter that gives text, such as StringConverter");
         } else if (kind == Kind.TEXT) {
-            JsonNode json = jsonOf(schema, value);
+            JsonNode json = jsonOf(schema, value, 0);
             addText(column, json.isContainerNode() ? json.toString() : json.asText());
         } else {
             column.add(value instanceof ByteBuffer buffer ? bytesOf(buffer) : value);
@@ -112,7 +116,7 @@ final class ConnectValues {
         }
         return schema != null && value instanceof String text
                 ? text
-                : jsonOf(schema, value).toString();
+                : jsonOf(schema, value, 0).toString();
     }
 
     /** Its shortest digits, with an exponent only where JSON's writers use one too. */
@@ -136,6 +140,8 @@ final class ConnectValues {
                 ColumnType.decimal(
                         38, Math.clamp(Integer.parseInt(schema.parameters().getOrDefault("scale", "0")), 0, 38));
             case Time.LOGICAL_NAME -> ColumnType.TEXT;
+            case JsonSchemas.FLOAT_DIGITS -> ColumnType.REAL;
+            case JsonSchemas.DOUBLE_DIGITS -> ColumnType.DOUBLE;
             default ->
                 switch (schema.type()) {
                     case BOOLEAN -> ColumnType.BOOLEAN;
@@ -200,13 +206,16 @@ final class ConnectValues {
         }
     }
 
-    private static JsonNode jsonOf(@Nullable Schema schema, @Nullable Object value) {
+    private static JsonNode jsonOf(@Nullable Schema schema, @Nullable Object value, int depth) {
+        if (depth > JsonBytes.MAX_DEPTH) {
+            throw new IllegalArgumentException("it has over %s levels".formatted(JsonBytes.MAX_DEPTH));
+        }
         return switch (value) {
             case null -> JSON.nullNode();
             case Struct _, Map<?, ?> _ -> {
                 ObjectNode object = JSON.objectNode();
                 RecordFields.ofValue(schema, value, (name, ofInner, inner) -> {
-                    if (object.replace(name, jsonOf(ofInner, inner)) != null) {
+                    if (object.replace(name, jsonOf(ofInner, inner, depth + 1)) != null) {
                         throw new IllegalArgumentException("two keys of a map are spelled " + name);
                     }
                 });
@@ -214,9 +223,12 @@ final class ConnectValues {
             }
             case Collection<?> items -> {
                 ArrayNode array = JSON.arrayNode();
-                items.forEach(item -> array.add(jsonOf(schema == null ? null : schema.valueSchema(), item)));
+                for (Object item : items) {
+                    array.add(jsonOf(schema == null ? null : schema.valueSchema(), item, depth + 1));
+                }
                 yield array;
             }
+            case String digits when JsonSchemas.holdsDigits(schema) -> jsonOf(null, JsonSchemas.numberIn(digits), depth);
             case String text -> JSON.textNode(text);
             case Fraction(String text) -> JSON.rawValueNode(new RawValue(text));
             case Boolean truth -> JSON.booleanNode(truth);

@@ -1,5 +1,7 @@
 package io.tidewater.kafka;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
 import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
@@ -32,6 +34,7 @@ public final class ExactJsonConverter implements Converter, Versioned {
     private static final String SCHEMA = "schema.content";
     private static final String AS_TEXT = "long.numbers.as.text";
 
+    private boolean readsKeys;
     private boolean hasEnvelopes = true;
     private boolean givesLongNumbersAsText;
     private @Nullable Object fixedSchema;
@@ -52,6 +55,7 @@ public final class ExactJsonConverter implements Converter, Versioned {
     @Override
     public void configure(Map<String, ?> settings, boolean isKey) {
         AbstractConfig given = new AbstractConfig(config(), settings, false);
+        readsKeys = isKey;
         hasEnvelopes = given.getBoolean(ENVELOPES);
         givesLongNumbersAsText = given.getBoolean(AS_TEXT);
         String schema = given.getString(SCHEMA);
@@ -66,7 +70,7 @@ public final class ExactJsonConverter implements Converter, Versioned {
     @Override
     public SchemaAndValue toConnectData(String topic, byte @Nullable [] bytes) {
         try {
-            return bytes == null ? SchemaAndValue.NULL : convert(JsonBytes.parseAny(bytes));
+            return bytes == null || (bytes.length == 0 && !readsKeys) ? SchemaAndValue.NULL : convert(JsonBytes.parseAny(bytes));
         } catch (RuntimeException e) {
             return new SchemaAndValue(null, new Unreadable(String.valueOf(e.getMessage())));
         }
@@ -89,7 +93,7 @@ public final class ExactJsonConverter implements Converter, Versioned {
     }
 
     private static SchemaAndValue withSchema(Object given, @Nullable Object payload) {
-        Schema schema = JsonSchemas.schemaOf(given);
+        Schema schema = JsonSchemas.schemaOf(given, Collections.singletonList(payload));
         return new SchemaAndValue(schema, JsonSchemas.valueOf(schema, given, payload));
     }
 
@@ -99,10 +103,19 @@ public final class ExactJsonConverter implements Converter, Versioned {
             case null -> null;
             case Map<?, ?> object -> {
                 Map<Object, @Nullable Object> fields = new LinkedHashMap<>();
-                object.forEach((name, value) -> fields.put(name, withoutSchema(value)));
+                for (Map.Entry<?, ?> field : object.entrySet()) {
+                    fields.put(field.getKey(), withoutSchema(field.getValue()));
+                }
                 yield fields;
             }
-            case List<?> items -> items.stream().map(this::withoutSchema).toList();
+            case List<?> items -> {
+                // A stream would take ten frames of the stack for each level.
+                List<@Nullable Object> values = new ArrayList<>(items.size());
+                for (Object item : items) {
+                    values.add(withoutSchema(item));
+                }
+                yield values;
+            }
             case Integer small -> Long.valueOf(small.longValue());
             case BigInteger large -> givesLongNumbersAsText ? large.toString() : large;
             case Fraction(String text) when isSpelledByADouble(text) -> Double.valueOf(text);

@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -14,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads JSON with every digit, where Connect's JSON converter rounds to a double and wraps at 64 bits. */
 final class JsonBytes {
-    /** A number with a fraction or an exponent, as it was written. */
+    /** A number with a fraction or an exponent, or -0, as it was written. */
     record Fraction(String text) {}
 
+    /** Whatever walks a record recurses. This leaves room for a record and its envelope around the 500 levels of a JSON column. */
+    static final int MAX_DEPTH = 512;
+
     private static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
@@ -46,6 +51,10 @@ final class JsonBytes {
         throw new DataException("It is not one JSON value");
     }
 
+    private static boolean isNegativeZero(JsonParser parser) throws IOException {
+        return parser.getTextLength() == 2 && parser.getText().equals("-0");
+    }
+
     private static @Nullable Object read(JsonParser parser) throws IOException {
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
@@ -65,7 +74,7 @@ final class JsonBytes {
             }
             case VALUE_NULL -> null;
             case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
-            case VALUE_NUMBER_INT -> parser.getNumberValue();
+            case VALUE_NUMBER_INT -> isNegativeZero(parser) ? new Fraction("-0") : parser.getNumberValue();
             case VALUE_NUMBER_FLOAT -> new Fraction(parser.getText());
             default -> parser.getText();
         };

@@ -1,5 +1,9 @@
 package io.tidewater.kafka;
 
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.Objects;
+import java.util.ArrayList;
 import io.tidewater.kafka.JsonBytes.Fraction;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -29,9 +33,15 @@ final class JsonSchemas {
     /** Rescaling would take minutes on a number such as 1e999999999. */
     private static final int MAX_SCALE = 1_000;
 
+    /** The names of strings that hold a number which its declared type would round. Its column decides, as over HTTP. */
+    static final String FLOAT_DIGITS = "io.tidewater.FloatDigits";
+
+    static final String DOUBLE_DIGITS = "io.tidewater.DoubleDigits";
+
     private JsonSchemas() {}
 
-    static Schema schemaOf(@Nullable Object json) {
+    /** @param values all that the record has in this schema's place */
+    static Schema schemaOf(@Nullable Object json, List<?> values) {
         Map<?, ?> given = as(Map.class, json);
         SchemaBuilder schema = switch (as(String.class, given.get("type"))) {
             case "boolean" -> SchemaBuilder.bool();
@@ -39,16 +49,27 @@ final class JsonSchemas {
             case "int16" -> SchemaBuilder.int16();
             case "int32" -> SchemaBuilder.int32();
             case "int64" -> SchemaBuilder.int64();
-            case "float" -> SchemaBuilder.float32();
-            case "double" -> SchemaBuilder.float64();
+            case "float" -> keepsAll(values, Float::valueOf) ? SchemaBuilder.float32() : SchemaBuilder.string().name(FLOAT_DIGITS);
+            case "double" -> keepsAll(values, Double::valueOf) ? SchemaBuilder.float64() : SchemaBuilder.string().name(DOUBLE_DIGITS);
             case "bytes" -> SchemaBuilder.bytes();
             case "string" -> SchemaBuilder.string();
-            case "array" -> SchemaBuilder.array(schemaOf(given.get("items")));
-            case "map" -> SchemaBuilder.map(schemaOf(given.get("keys")), schemaOf(given.get("values")));
+            case "array" -> SchemaBuilder.array(schemaOf(given.get("items"), itemsOf(values)));
+            case "map" ->
+                SchemaBuilder.map(
+                        schemaOf(given.get("keys"), halvesOf(values, 0)),
+                        schemaOf(given.get("values"), halvesOf(values, 1)));
             case "struct" -> {
                 SchemaBuilder struct = SchemaBuilder.struct();
                 for (Object field : as(List.class, given.get("fields"))) {
-                    struct.field(as(String.class, as(Map.class, field).get("field")), schemaOf(field));
+                    Map<?, ?> source = as(Map.class, field);
+                    String name = as(String.class, source.get("field"));
+                    List<@Nullable Object> inner = new ArrayList<>();
+                    for (Object value : values) {
+                        if (value instanceof Map<?, ?> object) {
+                            inner.add(fieldOf(object, name, source));
+                        }
+                    }
+                    struct.field(name, schemaOf(field, inner));
                 }
                 yield struct;
             }
@@ -57,7 +78,7 @@ final class JsonSchemas {
         if (Boolean.TRUE.equals(given.get("optional"))) {
             schema.optional();
         }
-        if (given.get("name") instanceof String name) {
+        if (given.get("name") instanceof String name && schema.name() == null) {
             schema.name(name);
         }
         if (given.get("version") instanceof Integer version) {
@@ -66,7 +87,56 @@ final class JsonSchemas {
         if (given.get("parameters") instanceof Map<?, ?> parameters) {
             parameters.forEach((name, value) -> schema.parameter(name.toString(), as(String.class, value)));
         }
+        if (Decimal.LOGICAL_NAME.equals(schema.name())) {
+            // A new column needs it even if the value is null.
+            var _ = scaleOf(schema);
+        }
         return schema.build();
+    }
+
+    static boolean holdsDigits(@Nullable Schema schema) {
+        return schema != null && (FLOAT_DIGITS.equals(schema.name()) || DOUBLE_DIGITS.equals(schema.name()));
+    }
+
+    /** A string of such a schema as a number, unless JSON has none for it. */
+    static Object numberIn(String digits) {
+        return NOT_FINITE.contains(digits) ? digits : new Fraction(digits);
+    }
+
+    /** A fraction is kept if its shortest digits are those that were sent, and a whole number only if it is exact. */
+    private static boolean keepsAll(List<?> values, Function<String, Number> type) {
+        for (Object json : values) {
+            if (json instanceof Number || json instanceof Fraction) {
+                double nearest = type.apply(digitsOf(json)).doubleValue();
+                if (Double.isFinite(nearest)) {
+                    BigDecimal kept = nearest == Math.rint(nearest)
+                            ? new BigDecimal(nearest)
+                            : new BigDecimal(type.apply(digitsOf(json)).toString());
+                    if (kept.compareTo(numberOf(json)) != 0) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
+    }
+
+    private static List<?> itemsOf(List<?> arrays) {
+        return arrays.stream()
+                .flatMap(array -> array instanceof List<?> items ? items.stream() : Stream.empty())
+                .toList();
+    }
+
+    private static List<?> halvesOf(List<?> maps, int half) {
+        return maps.stream()
+                .filter(Objects::nonNull)
+                .flatMap(map -> pairsOf(map).stream())
+                .map(pair -> pair.get(half))
+                .toList();
+    }
+
+    private static @Nullable Object fieldOf(Map<?, ?> object, String name, Map<?, ?> source) {
+        return object.containsKey(name) ? object.get(name) : source.get("default");
     }
 
     /** @param given the JSON from which the schema was made */
@@ -101,13 +171,14 @@ final class JsonSchemas {
             case INT64 -> Long.valueOf(numberOf(json).longValueExact());
             case FLOAT32 -> withinRange(Float.valueOf(floatTextOf(json)), json);
             case FLOAT64 -> withinRange(Double.valueOf(floatTextOf(json)), json);
-            case STRING -> as(String.class, json);
+            case STRING -> holdsDigits(schema) ? floatTextOf(json) : as(String.class, json);
             case BYTES -> Base64.getDecoder().decode(as(String.class, json));
             case ARRAY -> {
-                List<?> items = as(List.class, json);
-                yield items.stream()
-                        .map(item -> valueOf(schema.valueSchema(), source.get("items"), item))
-                        .toList();
+                List<@Nullable Object> items = new ArrayList<>();
+                for (Object item : as(List.class, json)) {
+                    items.add(valueOf(schema.valueSchema(), source.get("items"), item));
+                }
+                yield items;
             }
             case MAP -> mapOf(schema, source, json);
             case STRUCT -> structOf(schema, as(List.class, source.get("fields")), as(Map.class, json));
@@ -123,24 +194,31 @@ final class JsonSchemas {
         Struct struct = new Struct(schema);
         for (Field field : schema.fields()) {
             Map<?, ?> source = as(Map.class, sources.get(field.index()));
-            Object json = object.containsKey(field.name()) ? object.get(field.name()) : source.get("default");
-            struct.put(field, valueOf(field.schema(), source, json));
+            struct.put(field, valueOf(field.schema(), source, fieldOf(object, field.name(), source)));
         }
         return struct;
     }
 
     /** A map whose keys are not strings is an array of pairs. */
-    private static Map<?, ?> mapOf(Schema schema, Map<?, ?> source, Object json) {
-        List<?> pairs = json instanceof Map<?, ?> object
-                ? object.entrySet().stream()
-                        .map(entry -> Arrays.asList(entry.getKey(), entry.getValue()))
-                        .toList()
-                : as(List.class, json);
-        Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
-        for (Object item : pairs) {
+    private static List<List<?>> pairsOf(Object json) {
+        List<List<?>> pairs = new ArrayList<>();
+        if (json instanceof Map<?, ?> object) {
+            object.forEach((key, value) -> pairs.add(Arrays.asList(key, value)));
+            return pairs;
+        }
+        for (Object item : as(List.class, json)) {
             if (!(item instanceof List<?> pair) || pair.size() != 2) {
                 throw new DataException("A map's entry is no pair");
             }
+            pairs.add(pair);
+        }
+        return pairs;
+    }
+
+    private static Map<?, ?> mapOf(Schema schema, Map<?, ?> source, Object json) {
+        List<List<?>> pairs = pairsOf(json);
+        Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+        for (List<?> pair : pairs) {
             map.put(
                     valueOf(schema.keySchema(), source.get("keys"), pair.getFirst()),
                     valueOf(schema.valueSchema(), source.get("values"), pair.getLast()));
@@ -151,8 +229,13 @@ final class JsonSchemas {
         return map;
     }
 
+    private static int scaleOf(Schema decimal) {
+        String scale = decimal.parameters() == null ? null : decimal.parameters().get(Decimal.SCALE_FIELD);
+        return Integer.parseInt(as(String.class, scale));
+    }
+
     private static BigDecimal decimalOf(Schema schema, Object json) {
-        int scale = Integer.parseInt(schema.parameters().get(Decimal.SCALE_FIELD));
+        int scale = scaleOf(schema);
         BigDecimal number = json instanceof String base64
                 ? Decimal.toLogical(schema, Base64.getDecoder().decode(base64))
                 : numberOf(json);

@@ -142,7 +142,7 @@ final class PartitionSink {
                             .formatted(partition.topic(), record.topic(), SinkConfig.TABLES));
         }
         try {
-            if (record.value() == null && ignoresTombstones) {
+            if (ignoresTombstones && RecordFields.isTombstone(record)) {
                 run.offsets().take(brokers.originalOf(record));
             } else if (run.outbox() == null) {
                 drainFor(new Change(offset, NewColumns.statements(table, null, record, sample(polled), config), true));

@@ -16,9 +16,14 @@ final class RecordFields {
 
     private RecordFields() {}
 
+    /** Some producers cannot send a null, and send no bytes in its place. */
+    static boolean isTombstone(SinkRecord record) {
+        return record.value() == null || (record.value() instanceof byte[] bytes && bytes.length == 0);
+    }
+
     /** @param keyColumn the name that the record's key goes by, or empty to leave it out */
     static void ofRecord(SinkRecord record, String keyColumn, Visitor visitor) {
-        if (record.value() == null) {
+        if (isTombstone(record)) {
             throw new DataException("It is a tombstone. To skip those, set %s=ignore".formatted(SinkConfig.TOMBSTONES));
         }
         if (record.value() instanceof byte[] json) {

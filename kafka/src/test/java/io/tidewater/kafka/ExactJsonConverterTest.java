@@ -1,5 +1,6 @@
 package io.tidewater.kafka;
 
+import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +48,59 @@ class ExactJsonConverterTest {
     }
 
     @Test
+    void aNumberKeepsItsSignAndItsDigitsWhateverTypeItsSchemaGives() {
+        String field = "{\"field\": \"v\", \"type\": \"double\"}";
+
+        assertThat(stored(ColumnType.DOUBLE, PLAIN, "{\"v\": -0}")).isEqualTo(-0.0);
+        assertThat(stored(ColumnType.BIGINT, PLAIN, "{\"v\": -0}")).isEqualTo(0L);
+        assertThat(stored(ColumnType.BIGINT, Map.of(), envelope(field, "{\"v\": 9007199254740993}")))
+                .isEqualTo(9007199254740993L);
+        assertThat(stored(ColumnType.DOUBLE, Map.of(), envelope(field, "{\"v\": 0.10000000000000001}")))
+                .isEqualTo(0.1);
+        assertThatThrownBy(() -> stored(ColumnType.BIGINT, Map.of(), envelope(field, "{\"v\": 7.00000000000000001}")))
+                .isInstanceOf(DataException.class);
+        String floats = "{\"field\": \"v\", \"type\": \"array\", \"items\": {\"type\": \"float\"}}";
+        assertThat(stored(ColumnType.TEXT, Map.of(), envelope(floats, "{\"v\": [0.5, 16777217]}")))
+                .isEqualTo("[0.5,16777217]");
+    }
+
+    /** Half of the JVM's usual stack leaves room for Connect's frames, and for code that is not compiled yet. */
+    @Test
+    void aNestedRecordIsStoredOrRefusedAtAnyDepth() throws Exception {
+        FutureTask<?> walks = new FutureTask<>(
+                () -> {
+                    String arrays = "[".repeat(500) + "]".repeat(500);
+                    String objects = "{\"a\":".repeat(500) + "1" + "}".repeat(500);
+                    String field = "{\"field\": \"v\", " + "\"type\": \"array\", \"items\": {".repeat(500)
+                            + "\"type\": \"int8\"" + "}".repeat(501);
+                    for (String value : List.of(arrays, objects)) {
+                        assertThat(stored(ColumnType.TEXT, PLAIN, "{\"v\": %s}".formatted(value)))
+                                .isEqualTo(value);
+                    }
+                    assertThat(stored(ColumnType.TEXT, Map.of(), envelope(field, "{\"v\": %s}".formatted(arrays))))
+                            .isEqualTo(arrays);
+                    assertThat(convert(PLAIN, "[".repeat(900) + "]".repeat(900)).value())
+                            .isInstanceOf(ExactJsonConverter.Unreadable.class);
+                    Object ofAnotherConverter = Stream.<Object>iterate(1, List::of)
+                            .skip(100_000)
+                            .findFirst()
+                            .orElseThrow();
+                    assertThatThrownBy(() -> stored(ColumnType.TEXT, new SchemaAndValue(null, Map.of("v", ofAnotherConverter))))
+                            .isInstanceOf(DataException.class);
+                },
+                true);
+        Thread.ofPlatform().stackSize(512 << 10).start(walks);
+        walks.get();
+    }
+
+    @Test
+    void aRecordWithoutBytesIsATombstone() {
+        assertThat(convert(PLAIN, "").value()).isNull();
+        assertThatThrownBy(() -> stored(ColumnType.TEXT, new SchemaAndValue(null, new byte[0])))
+                .hasMessageContaining("tombstone");
+    }
+
+    @Test
     void transformsGetTypesThatTheyKnow() {
         assertThat(convert(
                                 Map.of("schemas.enable", "false", "long.numbers.as.text", "true"),
@@ -69,7 +123,8 @@ class ExactJsonConverterTest {
         String field = "{\"field\": \"v\", \"type\": \"int8\"}";
         for (String bad : List.of(
                 "not JSON",
-                "",
+                " ",
+                envelope("{\"field\": \"v\", \"type\": \"bytes\", \"optional\": true, \"name\": \"%s\"}".formatted(Decimal.LOGICAL_NAME), "{}"),
                 "{\"v\": 1}",
                 envelope(field, "{\"v\": 300}"),
                 envelope(field, "{\"v\": 1.5}"),
@@ -124,7 +179,10 @@ class ExactJsonConverterTest {
     }
 
     private static Object stored(ColumnType type, Map<String, String> settings, String json) {
-        SchemaAndValue read = convert(settings, json);
+        return stored(type, convert(settings, json));
+    }
+
+    private static Object stored(ColumnType type, SchemaAndValue read) {
         RowBatch batch = new RowBatch(
                 new io.tidewater.core.schema.Schema(1, List.of(new Column(3, "v", type, true)), 3),
                 new SinkConfig(FakeWorker.settings(Map.of())));
