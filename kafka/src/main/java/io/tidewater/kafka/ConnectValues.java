@@ -1,5 +1,7 @@
 package io.tidewater.kafka;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -102,7 +104,7 @@ final class ConnectValues {
             throw new IllegalArgumentException(
                     "bytes need a BLOB column, or a converter that gives text, such as StringConverter");
         } else if (kind == Kind.TEXT) {
-            JsonNode json = jsonOf(schema, value, 0);
+            JsonNode json = jsonOf(schema, value);
             addText(column, json.isContainerNode() ? json.toString() : json.asText());
         } else {
             column.add(value instanceof ByteBuffer buffer ? bytesOf(buffer) : value);
@@ -116,7 +118,7 @@ final class ConnectValues {
         }
         return schema != null && value instanceof String text
                 ? text
-                : jsonOf(schema, value, 0).toString();
+                : jsonOf(schema, value).toString();
     }
 
     /** Its shortest digits, with an exponent only where JSON's writers use one too. */
@@ -206,7 +208,17 @@ final class ConnectValues {
         }
     }
 
-    private static JsonNode jsonOf(@Nullable Schema schema, @Nullable Object value, int depth) {
+    /** It fills containers from a queue, since recursion would take a kilobyte of the stack for each level. */
+    private static JsonNode jsonOf(@Nullable Schema schema, Object value) {
+        Queue<Runnable> unfilled = new ArrayDeque<>();
+        JsonNode json = nodeOf(schema, value, 0, unfilled);
+        while (!unfilled.isEmpty()) {
+            unfilled.remove().run();
+        }
+        return json;
+    }
+
+    private static JsonNode nodeOf(@Nullable Schema schema, @Nullable Object value, int depth, Queue<Runnable> unfilled) {
         if (depth > JsonBytes.MAX_DEPTH) {
             throw new IllegalArgumentException("it has over %s levels".formatted(JsonBytes.MAX_DEPTH));
         }
@@ -214,21 +226,20 @@ final class ConnectValues {
             case null -> JSON.nullNode();
             case Struct _, Map<?, ?> _ -> {
                 ObjectNode object = JSON.objectNode();
-                RecordFields.ofValue(schema, value, (name, ofInner, inner) -> {
-                    if (object.replace(name, jsonOf(ofInner, inner, depth + 1)) != null) {
+                unfilled.add(() -> RecordFields.ofValue(schema, value, (name, ofInner, inner) -> {
+                    if (object.replace(name, nodeOf(ofInner, inner, depth + 1, unfilled)) != null) {
                         throw new IllegalArgumentException("two keys of a map are spelled " + name);
                     }
-                });
+                }));
                 yield object;
             }
             case Collection<?> items -> {
                 ArrayNode array = JSON.arrayNode();
-                for (Object item : items) {
-                    array.add(jsonOf(schema == null ? null : schema.valueSchema(), item, depth + 1));
-                }
+                Schema ofItems = schema == null ? null : schema.valueSchema();
+                unfilled.add(() -> items.forEach(item -> array.add(nodeOf(ofItems, item, depth + 1, unfilled))));
                 yield array;
             }
-            case String digits when JsonSchemas.holdsDigits(schema) -> jsonOf(null, JsonSchemas.numberIn(digits), depth);
+            case String digits when JsonSchemas.holdsDigits(schema) -> nodeOf(null, JsonSchemas.numberIn(digits), depth, unfilled);
             case String text -> JSON.textNode(text);
             case Fraction(String text) -> JSON.rawValueNode(new RawValue(text));
             case Boolean truth -> JSON.booleanNode(truth);
