@@ -1,5 +1,6 @@
 package io.tidewater.cli.load;
 
+import java.util.Locale;
 import io.tidewater.client.Table;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
@@ -157,7 +158,7 @@ final class Turn {
             }
             bits = bits.shiftLeft(PIECE_BITS).or(BigInteger.valueOf(piece - 1L));
         }
-        return Optional.of(KINDS.get(bits.testBit(DIGEST_BITS) ? 1 : 0) + "%032x".formatted(bits.clearBit(DIGEST_BITS)));
+        return Optional.of(KINDS.get(bits.testBit(DIGEST_BITS) ? 1 : 0) + String.format(Locale.ROOT, "%032x", bits.clearBit(DIGEST_BITS)));
     }
 
     private void giveSignsOfLife() {
