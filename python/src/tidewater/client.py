@@ -171,7 +171,7 @@ class Client:
                 raise TidewaterError(
                     "INVALID_REQUEST",
                     f"This statement is still in doubt, and another table now has the name {target['name']}. Settle it"
-                    f" with status(), or pass table_id={earlier[1]} to retry it, or {target['table_id']} to run it anew",
+                    f" with status(), or pass table_id={earlier[1]} to retry, or {target['table_id']} to run it anew",
                 )
         except TidewaterError as error:
             if not earlier:

@@ -1,24 +1,24 @@
 package io.tidewater.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongFunction;
-import java.util.Optional;
-import java.util.HashMap;
-import io.tidewater.core.protocol.WriteStatus;
-import io.tidewater.core.Problem;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.ProducerSequence;
+import io.tidewater.core.protocol.WriteStatus;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the statements that have a sequence. Each goes to the table that its name meant before the first attempt, since no other knows

@@ -119,9 +119,14 @@ public final class Table {
                 .map(hold -> status(producerId, sequence, hold, level))
                 .reduce((earlier, later) -> earlier.thenCombine(later, Table::requireAlike))
                 .orElseGet(() -> session.onceCalls()
-                        .settle(this, producerId, sequence, generation, tableId -> askStatus(millis -> new ProducerClaim(0, generation, 0)
-                                .ask(tableId, producerId, sequence, millis)
-                                .at(level))));
+                        .settle(
+                                this,
+                                producerId,
+                                sequence,
+                                generation,
+                                tableId -> askStatus(millis -> new ProducerClaim(0, generation, 0)
+                                        .ask(tableId, producerId, sequence, millis)
+                                        .at(level))));
     }
 
     /**
@@ -134,8 +139,14 @@ public final class Table {
 
     /** The same, but answers only once the batch, or else its fence, has reached a level. */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, @Nullable Level level) {
-        return session.onceCalls().settle(this, producerId, sequence, Integer.MAX_VALUE, tableId -> askStatus(
-                millis -> new StatusRequest(tableId, producerId, sequence, null, millis).at(level)));
+        return session.onceCalls()
+                .settle(
+                        this,
+                        producerId,
+                        sequence,
+                        Integer.MAX_VALUE,
+                        tableId -> askStatus(
+                                millis -> new StatusRequest(tableId, producerId, sequence, null, millis).at(level)));
     }
 
     /** Opens an ID unless anyone has before, and fences nobody. Of all who call it for one ID, at most one gets true. */

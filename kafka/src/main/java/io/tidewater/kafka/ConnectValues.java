@@ -1,7 +1,5 @@
 package io.tidewater.kafka;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -23,10 +21,12 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Date;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -218,7 +218,8 @@ final class ConnectValues {
         return json;
     }
 
-    private static JsonNode nodeOf(@Nullable Schema schema, @Nullable Object value, int depth, Queue<Runnable> unfilled) {
+    private static JsonNode nodeOf(
+            @Nullable Schema schema, @Nullable Object value, int depth, Queue<Runnable> unfilled) {
         if (depth > JsonBytes.MAX_DEPTH) {
             throw new IllegalArgumentException("it has over %s levels".formatted(JsonBytes.MAX_DEPTH));
         }
@@ -239,7 +240,8 @@ final class ConnectValues {
                 unfilled.add(() -> items.forEach(item -> array.add(nodeOf(ofItems, item, depth + 1, unfilled))));
                 yield array;
             }
-            case String digits when JsonSchemas.holdsDigits(schema) -> nodeOf(null, JsonSchemas.numberIn(digits), depth, unfilled);
+            case String digits
+            when JsonSchemas.holdsDigits(schema) -> nodeOf(null, JsonSchemas.numberIn(digits), depth, unfilled);
             case String text -> JSON.textNode(text);
             case Fraction(String text) -> JSON.rawValueNode(new RawValue(text));
             case Boolean truth -> JSON.booleanNode(truth);

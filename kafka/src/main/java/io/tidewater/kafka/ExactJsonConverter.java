@@ -1,7 +1,5 @@
 package io.tidewater.kafka;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
 import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
@@ -9,6 +7,8 @@ import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import io.tidewater.kafka.JsonBytes.Fraction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +70,9 @@ public final class ExactJsonConverter implements Converter, Versioned {
     @Override
     public SchemaAndValue toConnectData(String topic, byte @Nullable [] bytes) {
         try {
-            return bytes == null || (bytes.length == 0 && !readsKeys) ? SchemaAndValue.NULL : convert(JsonBytes.parseAny(bytes));
+            return bytes == null || (bytes.length == 0 && !readsKeys)
+                    ? SchemaAndValue.NULL
+                    : convert(JsonBytes.parseAny(bytes));
         } catch (RuntimeException e) {
             return new SchemaAndValue(null, new Unreadable(String.valueOf(e.getMessage())));
         }

@@ -1,17 +1,17 @@
 package io.tidewater.kafka;
 
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.Objects;
-import java.util.ArrayList;
 import io.tidewater.kafka.JsonBytes.Fraction;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Field;
@@ -49,8 +49,14 @@ final class JsonSchemas {
             case "int16" -> SchemaBuilder.int16();
             case "int32" -> SchemaBuilder.int32();
             case "int64" -> SchemaBuilder.int64();
-            case "float" -> keepsAll(values, Float::valueOf) ? SchemaBuilder.float32() : SchemaBuilder.string().name(FLOAT_DIGITS);
-            case "double" -> keepsAll(values, Double::valueOf) ? SchemaBuilder.float64() : SchemaBuilder.string().name(DOUBLE_DIGITS);
+            case "float" ->
+                keepsAll(values, Float::valueOf)
+                        ? SchemaBuilder.float32()
+                        : SchemaBuilder.string().name(FLOAT_DIGITS);
+            case "double" ->
+                keepsAll(values, Double::valueOf)
+                        ? SchemaBuilder.float64()
+                        : SchemaBuilder.string().name(DOUBLE_DIGITS);
             case "bytes" -> SchemaBuilder.bytes();
             case "string" -> SchemaBuilder.string();
             case "array" -> SchemaBuilder.array(schemaOf(given.get("items"), itemsOf(values)));
@@ -230,7 +236,8 @@ final class JsonSchemas {
     }
 
     private static int scaleOf(Schema decimal) {
-        String scale = decimal.parameters() == null ? null : decimal.parameters().get(Decimal.SCALE_FIELD);
+        String scale =
+                decimal.parameters() == null ? null : decimal.parameters().get(Decimal.SCALE_FIELD);
         return Integer.parseInt(as(String.class, scale));
     }
 

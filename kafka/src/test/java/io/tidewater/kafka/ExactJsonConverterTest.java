@@ -1,6 +1,5 @@
 package io.tidewater.kafka;
 
-import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
@@ -85,7 +85,8 @@ class ExactJsonConverterTest {
                             .skip(100_000)
                             .findFirst()
                             .orElseThrow();
-                    assertThatThrownBy(() -> stored(ColumnType.TEXT, new SchemaAndValue(null, Map.of("v", ofAnotherConverter))))
+                    assertThatThrownBy(() ->
+                                    stored(ColumnType.TEXT, new SchemaAndValue(null, Map.of("v", ofAnotherConverter))))
                             .isInstanceOf(DataException.class);
                 },
                 true);
@@ -124,7 +125,10 @@ class ExactJsonConverterTest {
         for (String bad : List.of(
                 "not JSON",
                 " ",
-                envelope("{\"field\": \"v\", \"type\": \"bytes\", \"optional\": true, \"name\": \"%s\"}".formatted(Decimal.LOGICAL_NAME), "{}"),
+                envelope(
+                        "{\"field\": \"v\", \"type\": \"bytes\", \"optional\": true, \"name\": \"%s\"}"
+                                .formatted(Decimal.LOGICAL_NAME),
+                        "{}"),
                 "{\"v\": 1}",
                 envelope(field, "{\"v\": 300}"),
                 envelope(field, "{\"v\": 1.5}"),

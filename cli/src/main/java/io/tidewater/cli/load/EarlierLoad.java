@@ -1,6 +1,5 @@
 package io.tidewater.cli.load;
 
-import java.util.Optional;
 import static io.tidewater.spi.log.ProducerState.REMEMBERED_BATCHES;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -74,7 +74,8 @@ record EarlierLoad(long rows, boolean isSame, PrefixDigest digest, Optional<Writ
                 if (sequence + 1 == written && !makers.isEmpty()) {
                     WrittenBatch last = recall(table, producer, sequence);
                     Conversion maker = makers.getFirst();
-                    columns = WrittenColumns.find(last, maker, requireNonNull(remade.batches().get(maker)));
+                    columns = WrittenColumns.find(
+                            last, maker, requireNonNull(remade.batches().get(maker)));
                 }
             } else if (isSame && sequence >= Math.max(stored.batches(), written - REMEMBERED_BATCHES)) {
                 makers = conversion.makersOf(recall(table, producer, sequence), remade.chunk());

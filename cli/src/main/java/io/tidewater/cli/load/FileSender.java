@@ -158,7 +158,8 @@ final class FileSender {
             earlier = EarlierLoad.compare(records, conversion, rowCount, table, producer);
             boolean isSame = earlier.isSame();
             if (!isSame) {
-                Optional<LostColumns.Progress> before = LostColumns.progressOf(file, options, table, producer, isAllText)
+                Optional<LostColumns.Progress> before = LostColumns.progressOf(
+                                file, options, table, producer, isAllText)
                         .filter(done -> done.writtenRows() == earlier.rows() && done.rowCount() == rowCount)
                         .findFirst();
                 isSame = before.isPresent();

@@ -91,7 +91,9 @@ final class JsonRecords implements RecordReader {
                 indexes.put(name, names.size());
                 ofJson.set(
                         names.size(),
-                        schema != null && ColumnNames.meantBy(name, schema).stream().anyMatch(column -> column.syntax() != null));
+                        schema != null
+                                && ColumnNames.meantBy(name, schema).stream()
+                                        .anyMatch(column -> column.syntax() != null));
                 names.add(name);
                 values.add(null);
             }

@@ -179,9 +179,9 @@ public final class Loader {
         Path file = version.path();
         List<String> folders = FolderRecords.foldersOf(file);
         CompletableFuture<String> plainId = inBackground(() -> FileIdentity.producerId(file, List.of()));
-        CompletableFuture<String> id = folders.isEmpty() ? plainId : inBackground(() -> FileIdentity.producerId(file, folders));
-        CompletableFuture<String> marker =
-                inBackground(() -> FileIdentity.contentMarkerOf(file, folders));
+        CompletableFuture<String> id =
+                folders.isEmpty() ? plainId : inBackground(() -> FileIdentity.producerId(file, folders));
+        CompletableFuture<String> marker = inBackground(() -> FileIdentity.contentMarkerOf(file, folders));
         Supplier<FileIdentity> identity = () -> new FileIdentity(version, plainId.join(), id.join(), marker.join());
         try {
             ValidatedFile checked = checker.check(version, later);
@@ -230,7 +230,8 @@ public final class Loader {
             if (loss.isPresent()) {
                 notes.add(guard.requireAllowed(checked.path(), loss.get()));
             }
-            turns = guard.admit(checked, passed.identity(), producer, sender.earlier().rows(), table, this::report);
+            turns = guard.admit(
+                    checked, passed.identity(), producer, sender.earlier().rows(), table, this::report);
         } catch (IOException | RuntimeException e) {
             sender.abandon();
             producer.close();
@@ -242,7 +243,9 @@ public final class Loader {
                 turns.forEach(Turn::end);
                 guard.requireVisible(checked, sender, table, producer).ifPresent(notes::add);
                 long rowCount = checked.findings().rowCount();
-                return new Sent(token, summaryOf(checked.version(), rowCount, sender.earlier().rows(), notes));
+                return new Sent(
+                        token,
+                        summaryOf(checked.version(), rowCount, sender.earlier().rows(), notes));
             } finally {
                 turns.forEach(Turn::abandon);
             }
@@ -331,7 +334,8 @@ public final class Loader {
     private static Producer latestProducer(String id, Table table) {
         Producer producer = table.producer(id);
         if (producer.nextSequence() == 0
-                || !Deadline.awaitWithoutLimit(table.status(FileIdentity.successorOf(id), StatusRequest.LATEST_SEQUENCE))
+                || !Deadline.awaitWithoutLimit(
+                                table.status(FileIdentity.successorOf(id), StatusRequest.LATEST_SEQUENCE))
                         .written()) {
             return producer;
         }

@@ -43,7 +43,9 @@ final class LostColumns {
                     Survey.of(surveyed, before, then, null, _ -> {}).findings(List.of());
             Conversion asThen = new Conversion(before, found.readings(), then);
             EarlierLoad written = EarlierLoad.compare(compared, asThen, found.rowCount(), table, producer);
-            return written.isSame() ? Optional.of(new Progress(written.rows(), found.rowCount(), written.columns())) : Optional.empty();
+            return written.isSame()
+                    ? Optional.of(new Progress(written.rows(), found.rowCount(), written.columns()))
+                    : Optional.empty();
         } catch (IOException | UncheckedIOException _) {
             // No run can have loaded the file under this schema.
             return Optional.empty();

@@ -1,14 +1,7 @@
 package io.tidewater.cli.load;
 
-import java.util.stream.Stream;
-import java.util.function.ToLongFunction;
-import java.util.function.Consumer;
-import java.util.Objects;
-import java.util.Map;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.tidewater.client.Producer;
 import io.tidewater.cli.api.Api;
+import io.tidewater.client.Producer;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
@@ -16,11 +9,18 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,8 +106,9 @@ public final class RepeatGuard {
             }
             mark(identity, table);
             if (!turns.stream().allMatch(Turn::beginWriting)) {
-                throw new IOException(file.path()
-                        + ": another load of this name or content took over while this one was silent. Nothing was added. Run the load again");
+                throw new IOException(
+                        file.path()
+                                + ": another load of this name or content took over while this one was silent. Nothing was added. Run the load again");
             }
             return turns;
         } catch (IOException | RuntimeException e) {
@@ -198,7 +199,10 @@ public final class RepeatGuard {
         try {
             long missing = written - count(file, 0, written, table, rows -> in.countKept(rows, earlier.columns()));
             String description = String.format(
-                    Locale.ROOT, "the table no longer has %,d of the %,d rows that an earlier run loaded", missing, written);
+                    Locale.ROOT,
+                    "the table no longer has %,d of the %,d rows that an earlier run loaded",
+                    missing,
+                    written);
             return missing == 0 ? Optional.empty() : Optional.of(new Loss(description, true));
         } catch (TidewaterException e) {
             return Optional.of(new Loss(
@@ -220,13 +224,14 @@ public final class RepeatGuard {
     /** Gives the note for the file's summary, if the load may go on. */
     String requireAllowed(Path file, Loss loss) throws IOException {
         if (!allowsMissing) {
-            throw new IOException("%s: %s. Nothing was added. %s"
-                    .formatted(
-                            file,
-                            loss.description(),
-                            loss.isProved()
-                                    ? "Pass --again to add the whole file again, or --allow-missing to go on without them"
-                                    : "Run the load again once they can be looked up, or pass --allow-missing to go on without knowing"));
+            throw new IOException(
+                    "%s: %s. Nothing was added. %s"
+                            .formatted(
+                                    file,
+                                    loss.description(),
+                                    loss.isProved()
+                                            ? "Pass --again to add the whole file again, or --allow-missing to go on without them"
+                                            : "Run the load again once they can be looked up, or pass --allow-missing to go on without knowing"));
         }
         return loss.description();
     }
@@ -283,7 +288,8 @@ public final class RepeatGuard {
     }
 
     /** Adds up what a lookup finds of a range of the file's rows. */
-    private long count(ValidatedFile file, long from, long to, Table table, ToLongFunction<RowSearch.Rows> lookup) throws IOException {
+    private long count(ValidatedFile file, long from, long to, Table table, ToLongFunction<RowSearch.Rows> lookup)
+            throws IOException {
         Conversion conversion = file.findings().conversion(table.schema(), options);
         long found = 0;
         try (RecordReader records = RecordReader.open(file.path(), options, table.schema())) {

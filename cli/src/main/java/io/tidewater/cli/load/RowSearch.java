@@ -1,9 +1,5 @@
 package io.tidewater.cli.load;
 
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -19,11 +15,15 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType.Kind;
 import io.tidewater.core.schema.Identifiers;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,8 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
     }
 
     boolean isEmpty(Duration timeout) {
-        return count(Query.of("SELECT count(*) FROM (SELECT 1 FROM %s LIMIT 1)".formatted(Identifiers.quote(table.name())))
+        return count(Query.of("SELECT count(*) FROM (SELECT 1 FROM %s LIMIT 1)"
+                                .formatted(Identifiers.quote(table.name())))
                         .timeout(timeout))
                 == 0;
     }
@@ -97,7 +98,9 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
                 values.put(column.fieldId(), listed);
                 // The planner would take seconds over a list with a parameter for each value.
                 params.add(jsonOf(listed));
-                lists.add((column.type().kind() == Kind.BLOB ? "from_base64(%s) AS %s" : "%s::" + column.type() + " AS %s")
+                lists.add((column.type().kind() == Kind.BLOB
+                                ? "from_base64(%s) AS %s"
+                                : "%s::" + column.type() + " AS %s")
                         .formatted(
                                 "unnest(json_extract_string($%s::TEXT, '$[*]'))".formatted(params.size()),
                                 Identifiers.quote(column.name())));
@@ -157,7 +160,8 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
             if (!BOUNDED.contains(column.type().kind()) || listed.stream().anyMatch(Objects::isNull)) {
                 return same(column);
             }
-            List<Object> sorted = listed.stream().map(Objects::requireNonNull).sorted().toList();
+            List<Object> sorted =
+                    listed.stream().map(Objects::requireNonNull).sorted().toList();
             params.addAll(List.of(sorted.getFirst(), sorted.getLast()));
             return "%s AND t.%s BETWEEN $%s AND $%s"
                     .formatted(same(column), Identifiers.quote(column.name()), params.size() - 1, params.size());

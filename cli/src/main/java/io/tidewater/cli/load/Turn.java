@@ -1,6 +1,5 @@
 package io.tidewater.cli.load;
 
-import java.util.Locale;
 import io.tidewater.client.Table;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
@@ -9,6 +8,7 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.task.Threads;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -158,7 +158,8 @@ final class Turn {
             }
             bits = bits.shiftLeft(PIECE_BITS).or(BigInteger.valueOf(piece - 1L));
         }
-        return Optional.of(KINDS.get(bits.testBit(DIGEST_BITS) ? 1 : 0) + String.format(Locale.ROOT, "%032x", bits.clearBit(DIGEST_BITS)));
+        return Optional.of(KINDS.get(bits.testBit(DIGEST_BITS) ? 1 : 0)
+                + String.format(Locale.ROOT, "%032x", bits.clearBit(DIGEST_BITS)));
     }
 
     private void giveSignsOfLife() {

@@ -77,7 +77,8 @@ class RepeatedLoadTest {
     @ValueSource(strings = {"partitions = 1", "partitions = 1, version = 'v'", "partitions = 64, version = 'v'"})
     void anUpdateIsNotUndone(String options) throws IOException {
         String table = "updated_" + options.length();
-        cluster.sql("CREATE TABLE %s (id BIGINT PRIMARY KEY, v BIGINT, tariff TEXT) WITH (%s)".formatted(table, options));
+        cluster.sql(
+                "CREATE TABLE %s (id BIGINT PRIMARY KEY, v BIGINT, tariff TEXT) WITH (%s)".formatted(table, options));
         Path file = write("customers.csv", "id,v,tariff\n1,1,day\n2,1,day\n");
         load(table, file);
         cluster.sql("UPDATE %s SET tariff = 'night' WHERE id = 2".formatted(table));
@@ -104,8 +105,9 @@ class RepeatedLoadTest {
     @ValueSource(strings = {"id,v,until\n1,1,\n", "id,v\n1,1\n"})
     void aRowThatLosesToAValueWhereItHasNoneIsNotCalledLoaded(String content) throws IOException {
         String table = "emptied_" + content.length();
-        cluster.sql("CREATE TABLE %s (id BIGINT PRIMARY KEY, v BIGINT, until DATE) WITH (version = 'v', partitions = 64)"
-                .formatted(table));
+        cluster.sql(
+                "CREATE TABLE %s (id BIGINT PRIMARY KEY, v BIGINT, until DATE) WITH (version = 'v', partitions = 64)"
+                        .formatted(table));
         cluster.sql("INSERT INTO %s VALUES (1, 1, DATE '2027-02-01')".formatted(table));
         Path file = write("paid.csv", content);
         assertThat(PartitionId.ofProducer(FileIdentity.producerId(file, List.of()), 64))
@@ -151,7 +153,11 @@ class RepeatedLoadTest {
             earlier.add(1L);
         }
 
-        assertThat(cluster.command("load", name, write("today.csv", before + (before.endsWith("\n") ? "2\n" : "\r\n2")).toString())
+        assertThat(cluster.command(
+                                "load",
+                                name,
+                                write("today.csv", before + (before.endsWith("\n") ? "2\n" : "\r\n2"))
+                                        .toString())
                         .err())
                 .contains("has 1 of this one's rows");
         load(name, write("other.csv", "id\n1\n3\n"));
@@ -211,7 +217,8 @@ class RepeatedLoadTest {
     /** Leaves a load just before its first batch. */
     private static List<Turn> admit(Path file, Producer producer, Table table) throws IOException {
         FileVersion version = FileVersion.of(file);
-        ValidatedFile checked = new ValidatedFile.Checker(table.schema(), OPTIONS, 0, _ -> {}).check(version, List.of());
+        ValidatedFile checked =
+                new ValidatedFile.Checker(table.schema(), OPTIONS, 0, _ -> {}).check(version, List.of());
         FileIdentity identity =
                 new FileIdentity(version, producer.id(), producer.id(), FileIdentity.contentMarkerOf(file, List.of()));
         return guard().admit(checked, identity, producer, 0, table, _ -> {});
