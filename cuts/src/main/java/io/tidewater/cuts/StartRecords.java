@@ -206,7 +206,7 @@ final class StartRecords {
 
     private Cut atStatement(Cut cut) {
         TablePlacement table = cluster.state().tables().get(cut.tableId());
-        int version = table == null ? cut.schemaVersion() : table.definition().statementVersionAt(cut.schemaVersion());
+        int version = table == null ? cut.schemaVersion() : table.definition().statementVersionAt(cut);
         return version == cut.schemaVersion() ? cut : cut.withSchemaVersion(version);
     }
 

@@ -8,6 +8,7 @@ import io.tidewater.core.Token;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,13 +46,28 @@ record TokenCheck(ClusterState state) {
         }
         List<Token> admitted = new ArrayList<>();
         for (Token token : tokens) {
-
-            token.byHistory().forEach((historyId, part) -> {
+            token.byHistory().forEach((historyId, given) -> {
+                Token part = given.mapCuts(cut -> cut.tableId() == tableId ? beforeLostRaise(cut, historyId) : cut);
                 admitted.add(upToFork(part, historyId, tableId));
                 requireVersions(part, historyId, tableId);
             });
         }
         return admitted;
+    }
+
+    /** A restore that has undone only a raise of the feature level has lost nothing of a cut. */
+    private Cut beforeLostRaise(Cut cut, long historyId) {
+        TablePlacement table = state.tables().get(cut.tableId());
+        for (History.Ancestor ancestor : state.history().ancestors()) {
+            Integer shared = ancestor.schemaVersions().get(cut.tableId());
+            if (table != null && ancestor.id() == historyId && shared != null && shared < cut.schemaVersion()) {
+                int statement = table.definition().statementVersionAt(shared);
+                return cut.schemaVersion() == statement + TableDefinition.RAISE_GAP
+                        ? cut.withSchemaVersion(statement)
+                        : cut;
+            }
+        }
+        return cut;
     }
 
     private void requireVersions(Token token, long historyId, long tableId) {

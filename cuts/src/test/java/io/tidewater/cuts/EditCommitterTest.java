@@ -89,6 +89,7 @@ class EditCommitterTest {
         private final ModelLogs logs;
         private final Map<StoredObject, EditLog> pages = new HashMap<>();
         private final List<Edit.Origin> fenced = new ArrayList<>();
+        private final Map<Long, Long> proposedIn = new HashMap<>();
         private TableEdits stored = TableEdits.NONE;
         private TableEdits atStart = stored;
 
@@ -128,7 +129,11 @@ class EditCommitterTest {
                                                                                     (TableEdits.Change) arguments[1]),
                                                                             stored))))));
             final ClusterState state = new ClusterState(
-                    1, logs.incarnation, Map.of(), Map.of(TABLE, new TablePlacement(DEFINITION, List.of(), "n1", 1)));
+                    1,
+                    logs.incarnation,
+                    Map.of(),
+                    Map.of(TABLE, new TablePlacement(DEFINITION, List.of(), "n1", 1)),
+                    logs.history());
             final AnnouncedEdits announced = new AnnouncedEdits(logs, catalog, Runnable::run);
             final EditCommitter commits = new EditCommitter(
                     "n2",
@@ -176,6 +181,9 @@ class EditCommitterTest {
                     .mapToObj(number -> stored.log().get(number, pages::get))
                     .toList();
             assertThat(all).extracting(Edit::id).doesNotHaveDuplicates();
+            assertThat(all)
+                    .as("a token from the history that proposed an edit holds")
+                    .allMatch(edit -> stored.shares(edit.number(), proposedIn.get(edit.id()), logs.history()));
             assertThat(all).extracting(Edit::origin).noneMatch(fenced::contains);
             for (String producer : List.of("a", "b")) {
                 List<ModelLogs.Written> written = logs.writtenBy(producer);
@@ -305,6 +313,7 @@ class EditCommitterTest {
                     return;
                 }
                 proposed = edits.count() + 1;
+                proposedIn.put(id, node.state.history().id());
                 EditLog next = edits.log()
                         .with(new Edit(proposed, id, 1, List.of(0L), 1, List.of(), AddedRows.NONE, origin, null), this);
                 if (node.commits

@@ -7,6 +7,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.log.ProducerState;
 import io.tidewater.spi.log.ReceiptNames;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class ModelLogs implements ProducerLogs {
     private final Interleaving order;
     private Map<String, Producer> producers = new HashMap<>();
     private Map<String, Producer> durable = Map.of();
+    private final Map<String, Long> writtenIn = new HashMap<>();
     long incarnation = 1;
 
     ModelLogs(Interleaving order) {
@@ -50,6 +53,15 @@ final class ModelLogs implements ProducerLogs {
     void restore() {
         producers = new HashMap<>(durable);
         incarnation++;
+    }
+
+    /** Its IDs are the incarnations. */
+    History history() {
+        return new History(
+                incarnation,
+                LongStream.range(1, incarnation)
+                        .mapToObj(id -> new History.Ancestor(id, 1, Map.of()))
+                        .toList());
     }
 
     /** Fails once a restore has ended the caller's cluster. */
@@ -84,6 +96,7 @@ final class ModelLogs implements ProducerLogs {
                                 record.generation,
                                 Stream.concat(producer.written.stream(), Stream.of(record))
                                         .toList()));
+                writtenIn.put(name + sequence, incarnation);
                 archive(name, next - ProducerState.REMEMBERED_BATCHES);
             }
             return !onlyLooks;
@@ -143,7 +156,9 @@ final class ModelLogs implements ProducerLogs {
             return new WriteStatus(
                     isWritten,
                     Level.REPLICATED,
-                    isWritten ? Token.of(tableId, 0, 1) : null,
+                    isWritten
+                            ? Token.of(tableId, 0, 1).inHistory(writtenIn.getOrDefault(name + sequence, incarnation))
+                            : null,
                     next,
                     producer(name).generation,
                     incarnation,

@@ -19,6 +19,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,32 @@ class TokenCheckTest {
     }
 
     @Test
+    void aCutFromAfterARaiseHoldsAndHidesNoLostStatement() {
+        TableDefinition withView = saved.toBuilder()
+                .views(List.of(new ViewDefinition(7, "v", "SELECT id, count(*) FROM t WHERE id > 0 GROUP BY 1", 1)))
+                .build();
+        TableDefinition raised = rewrite(withView).raisedTo(8);
+
+        assertThat(raised.schema().version())
+                .isGreaterThan(rewrite(withView).schema().version());
+        assertThat(restored.admit(List.of(cutOf(raised)), 1))
+                .flatMap(Token::cuts)
+                .isEqualTo(cutOf(saved).cuts());
+        assertLost(cutOf(erase(raised, END - 1)));
+        assertLost(cutOf(erase(withView, END - 1).raisedTo(8)));
+    }
+
+    @Test
+    void openingATableToEditsChangesNoCutThatHasNone() {
+        TableDefinition opened = rewrite(saved).openedToEdits();
+        Cut first = new Cut(1, new long[] {END}, opened.editedFrom(), Floors.NONE, 1);
+
+        assertThat(cutOf(opened)).isEqualTo(cutOf(saved));
+        assertThat(opened.statementVersionAt(first)).isEqualTo(opened.editedFrom());
+        assertLost(cutOf(erase(opened, END - 1)));
+    }
+
+    @Test
     void noConversionChangesACut() {
         Deletion first = new Deletion(3, List.of(END), "true", List.of(), 0);
         Deletion second = new Deletion(4, List.of(END), "true", List.of(), 0);
@@ -98,11 +125,8 @@ class TokenCheckTest {
     }
 
     private static Token cutOf(TableDefinition table) {
-        return Token.of(List.of(new Cut(
-                        1,
-                        new long[] {END},
-                        table.statementVersionAt(table.schema().version()),
-                        Floors.NONE)))
+        Cut cut = new Cut(1, new long[] {END}, table.schema().version(), Floors.NONE);
+        return Token.of(List.of(cut.withSchemaVersion(table.statementVersionAt(cut))))
                 .inHistory(FIRST.id());
     }
 }

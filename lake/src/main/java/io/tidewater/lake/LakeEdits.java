@@ -223,7 +223,7 @@ record LakeEdits(
                                 .join();
                     }
                 }
-                peers.send(committerOf(tableId), EditTurns.ASK, new EditTurns.Ask(tableId, queue, id, true));
+                peers.send(committerOf(tableId), EditTurns.ASK, new EditTurns.Ask(tableId, queue, id, true, null));
             } catch (RuntimeException e) {
                 start.completeExceptionally(e);
             }
@@ -235,14 +235,22 @@ record LakeEdits(
                 long version = patience.await(peers.call(
                         committerOf(tableId),
                         EditTurns.ASK,
-                        new EditTurns.Ask(tableId, queue, id, false),
+                        new EditTurns.Ask(tableId, queue, id, false, timeLeft()),
                         patience.remainingMillis()));
                 if (version != EditTurns.NOT_YET) {
                     start.complete(version);
                 }
             } catch (TidewaterException e) {
+                if (EditTurns.isRefusal(e) && !start.isDone()) {
+                    throw e;
+                }
                 pauseAfter(e, deadline);
             }
+        }
+
+        /** A new committer must not refuse a turn that has started. */
+        private @Nullable Integer timeLeft() {
+            return start.isDone() || cluster.featureLevel() < 8 ? null : deadline.remainingMillis();
         }
 
         @Override

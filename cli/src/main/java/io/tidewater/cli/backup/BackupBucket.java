@@ -23,6 +23,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,13 +66,16 @@ final class BackupBucket implements BackupPlace {
     }
 
     @Override
-    public Closeable openToWrite() {
+    public Closeable openToWrite(IORunnable beforeTakeover) throws IOException {
         readHead();
         if (headEtag == null
                 && folder.listAll("", "", BackupBucket::soon)
                         .anyMatch(entry -> !entry.key().isEmpty())) {
             throw new IllegalArgumentException(
                     address + " holds other files. Name an empty folder, or an earlier backup");
+        }
+        if (!head.index.equals(Head.NO_INDEX)) {
+            beforeTakeover.run();
         }
         for (Deadline deadline = soon(); !head.run.equals(run); readHead()) {
             var _ = folder.putIf(HEAD_KEY, new Head(run, head.index).bytes(), headEtag, deadline);
@@ -118,11 +125,11 @@ final class BackupBucket implements BackupPlace {
         return Map.of();
     }
 
-    /** A data file of a run that was killed counts too, since it has the size that its manifest gives. */
+    /** A data file of a run that was killed counts too, since it has the size that its manifest gives. Any other object is read. */
     @Override
     public OptionalLong find(TableImages.Part part, @Nullable Long known) {
         Long expected = part.dataBytes() != null ? part.dataBytes() : known;
-        return expected != null && expected.equals(sizes.get(part.key()))
+        return expected != null && expected.equals(sizes.get(part.key())) && isSoundIn(folder, part)
                 ? OptionalLong.of(expected)
                 : OptionalLong.empty();
     }
@@ -142,7 +149,9 @@ final class BackupBucket implements BackupPlace {
                 .orElseThrow(() -> new TidewaterException(
                         ErrorCode.NOT_FOUND, "There is no object " + store.locationOf(part.key())))
                 .bytes();
-        requireIntact(part, bytes, store);
+        damageIn(part, bytes).ifPresent(sign -> {
+            throw BackupPlace.damagedIn(store, part.key(), sign);
+        });
         folder.put(part.key(), bytes, soon());
         return bytes.length;
     }
@@ -180,6 +189,38 @@ final class BackupBucket implements BackupPlace {
     }
 
     @Override
+    public void requireSoundIn(ObjectStore store, Supplier<Stream<TableImages.Part>> parts) {
+        Optional<TableImages.Part> damaged;
+        try {
+            damaged = parts.get()
+                    .filter(part -> part.dataBytes() == null)
+                    .gather(Gatherers.mapConcurrent(
+                            PARALLEL_COPIES, part -> Optional.of(part).filter(_ -> !isSoundIn(store, part))))
+                    .flatMap(Optional::stream)
+                    .findFirst();
+        } catch (TidewaterException e) {
+            // The objects that name others are checked as they are read.
+            throw CorruptObjects.isCauseOf(e)
+                    ? new TidewaterException(
+                            ErrorCode.INVALID_REQUEST,
+                            "The backup in %s is damaged, as the copy of its file shows: %s"
+                                    .formatted(address, e.getMessage()),
+                            e)
+                    : e;
+        }
+        damaged.ifPresent(part -> {
+            throw BackupPlace.missingIn(folder.locationOf(part.key()));
+        });
+    }
+
+    private static boolean isSoundIn(ObjectStore place, TableImages.Part part) {
+        return part.dataBytes() != null
+                || place.get(part.key(), soon())
+                        .filter(object -> damageIn(part, object.bytes()).isEmpty())
+                        .isPresent();
+    }
+
+    @Override
     public int width() {
         return PARALLEL_COPIES;
     }
@@ -189,13 +230,11 @@ final class BackupBucket implements BackupPlace {
         return address.toString();
     }
 
-    private static void requireIntact(TableImages.Part part, byte[] bytes, ObjectStore store) {
+    private static Optional<String> damageIn(TableImages.Part part, byte[] bytes) {
         try {
             Path copy = Files.createTempFile("tidewater-backup", "");
             try {
-                BackupFolder.damageIn(part, Files.write(copy, bytes)).ifPresent(sign -> {
-                    throw BackupPlace.damagedIn(store, part.key(), sign);
-                });
+                return BackupFolder.damageIn(part, Files.write(copy, bytes));
             } finally {
                 Files.delete(copy);
             }

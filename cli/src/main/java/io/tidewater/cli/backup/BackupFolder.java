@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /** A backup on disk: {@code backup.json}, and under {@code tables/} the objects that it names. Any thread may fetch. */
@@ -101,7 +102,7 @@ record BackupFolder(Path root) implements BackupPlace {
 
     /** The mark shows that all files in the folder are the backup's to delete. */
     @Override
-    public Closeable openToWrite() throws IOException {
+    public Closeable openToWrite(IORunnable beforeTakeover) throws IOException {
         Path mark = Files.createDirectories(root).resolve(MARK);
         if (!Files.exists(mark)) {
             if (!PathUtils.isEmptyDirectory(root)) {

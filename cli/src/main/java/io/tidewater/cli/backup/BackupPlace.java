@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * may come from several threads at once.
  */
 interface BackupPlace {
-    /** For a backup, which takes an empty place or an earlier backup. */
-    Closeable openToWrite() throws IOException;
+    /**
+     * For a backup, which takes an empty place or an earlier backup.
+     *
+     * @param beforeTakeover runs first if opening ends another run, so that a backup which will be refused ends none. It may read the index
+     */
+    Closeable openToWrite(IORunnable beforeTakeover) throws IOException;
 
     Closeable openToRead() throws IOException;
 
@@ -49,6 +56,9 @@ interface BackupPlace {
 
     /** Fails if the object is not as the index lists it. */
     void copyOut(String key, long listed, ObjectStore store);
+
+    /** Checks the objects that {@link #copyOut} has put in the store, if that could not. Their parts are read from there. */
+    default void requireSoundIn(ObjectStore store, Supplier<Stream<TableImages.Part>> parts) {}
 
     /** How many objects to copy at once. */
     int width();

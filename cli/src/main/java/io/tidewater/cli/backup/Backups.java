@@ -13,17 +13,18 @@ import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.objects.s3.StoreSettings;
+import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.objects.StoreAddress;
+import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOSupplier;
 
 /** Takes and restores backups through the store alone, so it works whether or not the cluster runs. */
 public final class Backups implements AutoCloseable {
@@ -45,6 +47,9 @@ public final class Backups implements AutoCloseable {
 
     /** {@code copiedFiles} leaves out those that an earlier backup had. */
     public record Summary(String takenAt, int tables, int files, int copiedFiles, int keys) {}
+
+    /** The backup that a run replaces. */
+    private record Earlier(Map<String, Long> checksums, List<Root> roots, History history) {}
 
     private final StoreClient client;
     private final ObjectStore store;
@@ -89,26 +94,48 @@ public final class Backups implements AutoCloseable {
 
     /** Objects never change, so a pass that finds its version gone leaves the next one only what is new. */
     private Summary take(BackupPlace folder) throws IOException {
-        try (Closeable _ = folder.openToWrite()) {
-            Map<String, Long> held = new ConcurrentHashMap<>();
-            List<Root> replaced = new ArrayList<>();
-            earlierIn(folder).ifPresent(earlier -> {
-                requireOwn(earlier, folder);
-                held.putAll(earlier.checksums());
-                earlier.tables().forEach(table -> folder.rootOf(table).ifPresent(replaced::add));
-            });
-            for (int pass = 1; ; pass++) {
-                try {
-                    return copy(folder, held, replaced);
-                } catch (TidewaterException e) {
-                    boolean overtaken = e.code() == ErrorCode.NOT_FOUND || TableStore.isMissingFile(e);
-                    if (!overtaken || pass == MAX_PASSES) {
-                        throw e;
-                    }
-                    Threads.backOff(100L * pass);
+        try (Closeable _ = folder.openToWrite(() -> {
+            Earlier earlier = ownBackupIn(folder);
+            inPasses(() -> choose(earlier, folder));
+        })) {
+            Earlier earlier = ownBackupIn(folder);
+            Map<String, Long> held = new ConcurrentHashMap<>(earlier.checksums());
+            return inPasses(() -> copy(folder, held, earlier));
+        }
+    }
+
+    private static <T> T inPasses(IOSupplier<T> work) throws IOException {
+        for (int pass = 1; ; pass++) {
+            try {
+                return work.get();
+            } catch (TidewaterException e) {
+                boolean overtaken = e.code() == ErrorCode.NOT_FOUND || TableStore.isMissingFile(e);
+                if (!overtaken || pass == MAX_PASSES) {
+                    throw e;
                 }
+                Threads.backOff(100L * pass);
             }
         }
+    }
+
+    private Earlier ownBackupIn(BackupPlace folder) throws IOException {
+        BackupFolder.Index index = earlierIn(folder).orElse(null);
+        if (index == null) {
+            return new Earlier(Map.of(), List.of(), History.NONE);
+        }
+        requireOwn(index, folder);
+        return new Earlier(
+                index.checksums(),
+                index.tables().stream()
+                        .flatMap(table -> folder.rootOf(table).stream())
+                        .toList(),
+                index.cluster().history());
+    }
+
+    private BackupContents choose(Earlier earlier, BackupPlace folder) {
+        BackupContents selection = BackupContents.of(this::recordOfExistingTables, images::lease);
+        requireNothingLost(selection, earlier, folder);
+        return selection;
     }
 
     /** The cluster's record goes last, so no node can start from a part of the backup, and a failed restore can be run again. */
@@ -139,7 +166,9 @@ public final class Backups implements AutoCloseable {
                     return object;
                 }))
                 .forEach(_ -> {});
+        index.tables().forEach(table -> folder.requireSoundIn(store, () -> partsOf(table, index.cluster())));
         requireAgreement(folder, index);
+        images.noteUnfinishedCopies(index.tables(), index.cluster().tables());
         Instant takenAt = Instant.parse(index.takenAt());
         ClusterRecord record = index.cluster().restoredAt(Instant.now(), takenAt);
         index.tables().forEach(table -> images.install(table, record.incarnation(), records::requireNone));
@@ -190,10 +219,10 @@ public final class Backups implements AutoCloseable {
     }
 
     /** The earlier backup may be the only place left that has the rows, DELETEs or ERASEs which an old copy of the store lacks. */
-    private void requireNothingLost(BackupContents selection, List<Root> replaced, BackupPlace directory) {
+    private void requireNothingLost(BackupContents selection, Earlier replaced, BackupPlace directory) {
         Map<Long, TableImages.Image> chosen =
                 selection.images().stream().collect(Collectors.toMap(TableImages.Image::tableId, image -> image));
-        for (Root earlier : replaced) {
+        for (Root earlier : replaced.roots()) {
             long tableId = earlier.table().id();
             TableImages.Image image = chosen.get(tableId);
             boolean isLost = image != null
@@ -202,6 +231,11 @@ public final class Backups implements AutoCloseable {
             // A controller that runs on an old copy writes its own definitions to the record, so the files must show
             // them too.
             if (isLost
+                    || (image != null
+                            && !sharesRemovals(
+                                    earlier.table(),
+                                    replaced.history(),
+                                    selection.record().history()))
                     || (image != null && lacksRemovalsOf(earlier.table(), images.definitionIn(image)))
                     || selection.record().tables().stream()
                             .anyMatch(table -> table.id() == tableId && lacksRemovalsOf(earlier.table(), table))) {
@@ -218,24 +252,42 @@ public final class Backups implements AutoCloseable {
     }
 
     private static boolean lacksRemovalsOf(TableDefinition earlier, TableDefinition table) {
-        return table.deletions().size() < earlier.deletions().size()
-                || table.erasures().latest() < earlier.erasures().latest();
+        return table.erasures().latest() < earlier.erasures().latest()
+                || !earlier.deletions().stream()
+                        .allMatch(old -> table.deletions().stream()
+                                .anyMatch(deletion -> deletion.schemaVersion() == old.schemaVersion()
+                                        && deletion.boundary().equals(old.boundary())));
     }
 
-    private Summary copy(BackupPlace folder, Map<String, Long> held, List<Root> replaced) throws IOException {
+    /** A cluster that goes on from an old copy gives lost schema versions out again, but in a history of its own. */
+    private static boolean sharesRemovals(TableDefinition earlier, History then, History now) {
+        int version = earlier.deletions().stream()
+                .mapToInt(Deletion::schemaVersion)
+                .reduce(earlier.erasures().latest(), Math::max);
+        long madeIn = then.ancestors().stream()
+                .filter(ancestor -> version <= ancestor.schemaVersions().getOrDefault(earlier.id(), 0))
+                .map(History.Ancestor::id)
+                .findFirst()
+                .orElse(then.id());
+        return version == 0 || now.sharesSchema(madeIn, earlier.id(), version);
+    }
+
+    private Stream<TableImages.Part> partsOf(TableImages.Image table, ClusterRecord record) {
+        return Stream.concat(
+                TableImages.partsOf(Stream.concat(
+                        record.tables().stream().filter(defined -> defined.id() == table.tableId()),
+                        Stream.of(images.definitionIn(table)))),
+                images.partsOf(table, Footer::verifyWhole));
+    }
+
+    private Summary copy(BackupPlace folder, Map<String, Long> held, Earlier earlier) throws IOException {
         String takenAt = Instant.now().toString();
-        BackupContents selection = BackupContents.of(this::recordOfExistingTables, images::lease);
-        requireNothingLost(selection, replaced, folder);
+        BackupContents selection = choose(earlier, folder);
         List<TableImages.Image> tables = selection.images();
         Set<String> copied = ConcurrentHashMap.newKeySet();
         Map<String, Long> checksums = new TreeMap<>(folder.beginPass());
         for (TableImages.Image table : tables) {
-            Stream.concat(
-                            TableImages.partsOf(Stream.concat(
-                                    selection.record().tables().stream()
-                                            .filter(defined -> defined.id() == table.tableId()),
-                                    Stream.of(images.definitionIn(table)))),
-                            images.partsOf(table, Footer::verifyWhole))
+            partsOf(table, selection.record())
                     .gather(Gatherers.mapConcurrent(folder.width(), part -> {
                         String key = part.key();
                         held.put(key, folder.find(part, held.get(key)).orElseGet(() -> {

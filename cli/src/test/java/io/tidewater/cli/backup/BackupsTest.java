@@ -21,6 +21,8 @@ import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.spi.cluster.History;
+import io.tidewater.spi.lake.CopyNote;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
@@ -295,7 +297,7 @@ class BackupsTest {
         });
         UnaryOperator<ObjectStore> stalling = real -> (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("list")) {
+                    if (method.getName().equals("pages")) {
                         backup.run();
                     }
                     return method.invoke(real, arguments);
@@ -594,7 +596,7 @@ class BackupsTest {
                 Backups later = new Backups(settings("first"));
                 Backups restoring = new Backups(settings("second"))) {
             BackupPlace earlier = new BackupBucket(ADDRESS, client.external().open(ADDRESS));
-            earlier.openToWrite().close();
+            earlier.openToWrite(() -> {}).close();
             earlier.beginPass();
             Backups.Summary counted = later.take(ADDRESS);
             BackupFolder.Index old = new BackupFolder(folder).index().orElseThrow();
@@ -608,6 +610,121 @@ class BackupsTest {
             assertThatThrownBy(() -> later.take(StoreAddress.parse("s3://tidewater/first/copy")))
                     .hasMessageContaining("own objects");
         }
+    }
+
+    @Test
+    void aRefusedBackupEndsNoOtherAtItsAddress() throws IOException {
+        restore("first");
+        restore("second");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics());
+                Backups owner = new Backups(settings("first"));
+                Backups other = new Backups(settings("second"))) {
+            owner.take(ADDRESS);
+            BackupPlace running = new BackupBucket(ADDRESS, client.external().open(ADDRESS));
+            running.openToWrite(() -> {}).close();
+
+            assertThatThrownBy(() -> other.take(ADDRESS)).hasMessageContaining("holds another cluster's backup");
+
+            assertThat(running.beginPass()).isEmpty();
+        }
+    }
+
+    @Test
+    void aDamagedObjectAtAnAddressFailsARestoreAndIsCopiedAgain() throws IOException {
+        restore("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics());
+                Backups backups = new Backups(settings("first"));
+                Backups second = new Backups(settings("second"));
+                Backups third = new Backups(settings("third"))) {
+            Deadline deadline = Deadline.afterMillis(60_000);
+            ObjectStore kept = client.external().open(ADDRESS);
+            backups.take(ADDRESS);
+            String key = rootIn(client).stateFiles().getFirst().key();
+            byte[] bytes = kept.get(key, deadline).orElseThrow().bytes();
+            bytes[bytes.length / 2] ^= 1;
+            kept.put(key, bytes, deadline);
+
+            assertThatThrownBy(() -> second.restore(ADDRESS)).hasMessageContaining(key + " is missing or damaged");
+            assertThat(backups.take(ADDRESS).copiedFiles()).isEqualTo(1);
+            assertThat(third.restore(ADDRESS).tables()).isPositive();
+        }
+    }
+
+    @Test
+    void aStoreWithAsManyOtherEditsDoesNotReplaceTheEarlierBackup() throws IOException {
+        PathUtils.deleteDirectory(folder);
+        unpack("0.6.0");
+        restore("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            Root root = rootIn(client);
+            ObjectMapper json = Records.configure(new ObjectMapper());
+            ObjectNode changed = json.valueToTree(root);
+            changed.at("/edits/log/recent").forEach(edit -> ((ObjectNode) edit).put("id", 1));
+            client.store()
+                    .put(
+                            ObjectKeys.root(root.table().id(), root.snapshot().commit()),
+                            json.treeToValue(changed, Root.class).toBytes(),
+                            Deadline.afterMillis(60_000));
+        }
+
+        assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks rows of table");
+    }
+
+    @Test
+    void aStoreWhoseEraseIsOfAnotherHistoryDoesNotReplaceTheEarlierBackup() throws IOException {
+        PathUtils.deleteDirectory(folder);
+        unpack("level-5");
+        restore("first");
+        History then = new BackupFolder(folder).index().orElseThrow().cluster().history();
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            History forkedBefore = new History(
+                    7,
+                    List.of(new History.Ancestor(
+                            then.id(), 1, Map.of(rootIn(client).table().id(), 1))));
+            editRecord(client, record -> record.set("history", new ObjectMapper().valueToTree(forkedBefore)));
+        }
+
+        assertThatThrownBy(() -> take("first")).hasMessageContaining("lacks a DELETE or ERASE");
+    }
+
+    @Test
+    void aRestoreNotesThatAnUnfinishedTableMayHaveCopiedAnyOther() throws IOException {
+        PathUtils.deleteDirectory(folder);
+        unpack("0.6.0");
+        List<TableDefinition> tables =
+                new BackupFolder(folder).index().orElseThrow().cluster().tables();
+        restore("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            editRecord(
+                    client,
+                    record -> record.withObject("/tables/0")
+                            .put("name", "unfinished\0" + 1)
+                            .put("revision", tables.getFirst().revision() + 2));
+        }
+        take("first");
+
+        restore("second");
+
+        try (StoreClient client = new StoreClient(settings("second"), new Metrics())) {
+            assertThat(client.store().list(ObjectKeys.copies(tables.getLast().id()), "", Deadline.afterMillis(60_000)))
+                    .map(entry -> ObjectKeys.asCopyNote(entry.key()).orElseThrow())
+                    .containsExactly(new CopyNote(
+                            tables.getLast().id(), 0, tables.getFirst().id(), true, 0));
+        }
+    }
+
+    /** The current version of the store's first table. */
+    private static Root rootIn(StoreClient client) {
+        Deadline deadline = Deadline.afterMillis(60_000);
+        TableStore tables = new TableStore(client.store());
+        long tableId = new RecordStore(client.store())
+                .find()
+                .orElseThrow()
+                .tables()
+                .getFirst()
+                .id();
+        return tables.root(
+                tableId, tables.requireHead(tableId, deadline).pointer().commit(), deadline);
     }
 
     private static List<String> dataKeysIn(ObjectStore objects) {

@@ -18,11 +18,16 @@ import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.settings.LakeSettings;
+import io.tidewater.spi.lake.CopyNote;
+import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.EditLog;
+import io.tidewater.spi.table.StagingTables;
 import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +50,7 @@ public final class TableImages {
         /** Whether {@link #install} may have written this object, other than by copying it. */
         public boolean mayInstall(String key) {
             return key.equals(ObjectKeys.pointer(tableId))
+                    || key.startsWith(ObjectKeys.copies(tableId))
                     || (key.startsWith(ObjectKeys.table(tableId))
                             && ObjectKeys.isVersioned(key)
                             && ObjectKeys.belongsToOneCommit(key)
@@ -84,13 +90,42 @@ public final class TableImages {
     }
 
     /**
-     * Whether the image lacks records that the earlier version has. If so it is from an old copy of the store, even if
+     * Whether the image lacks records or edits that the earlier version has. If so it is from an old copy of the store, even if
      * a restore has since taken it on to later epochs.
      */
     public boolean lacksRecordsOf(Image image, Root earlier) {
         Root root = store.root(image.tableId(), image.pointer().commit(), soon());
-        return root.editsOrNone().count() < earlier.editsOrNone().count()
+        return !hasEditsOf(root.editsOrNone().log(), earlier.editsOrNone().log())
                 || !store.hasRecordsAt(root, earlier.boundary(), REQUEST_MILLIS);
+    }
+
+    /** A restore gives lost numbers out again, but no ID. Each edit was made for the very ones before it, so the last stands for all. */
+    private boolean hasEditsOf(EditLog log, EditLog earlier) {
+        EditLog.Pages pages = new EditPages(store.objects()).reader(TableImages::soon);
+        return earlier.count() == 0
+                || (log.count() >= earlier.count()
+                        && log.get(earlier.count(), pages).id()
+                                == earlier.recent().getLast().id());
+    }
+
+    /**
+     * A backup has no {@link CopyNote}s. So a restore notes that each unfinished statement may have copied rows of any other table, and
+     * the stage {@code erased} then waits for its files as before.
+     */
+    public void noteUnfinishedCopies(List<Image> images, List<TableDefinition> definitions) {
+        for (Image target : images) {
+            boolean isNew = definitions.stream()
+                    .anyMatch(table -> table.id() == target.tableId() && StagingTables.isStaging(table));
+            Root root = store.root(target.tableId(), target.pointer().commit(), soon());
+            if (isNew || !root.editsOrNone().pendingFiles().isEmpty()) {
+                Threads.inParallel(
+                        images.stream().filter(source -> !source.equals(target)).toList(), source -> {
+                            CopyNote note = new CopyNote(source.tableId(), 0, target.tableId(), isNew, 0);
+                            store.objects().put(ObjectKeys.of(note), new byte[0], soon());
+                            return note;
+                        });
+            }
+        }
     }
 
     /** Reads a local copy of an object, and fails unless it is as its writer made it. */
@@ -98,7 +133,7 @@ public final class TableImages {
         void requireIntact(Path copy) throws IOException;
     }
 
-    /** @param dataBytes the size of a data file that a manifest lists, or null for any other object */
+    /** @param dataBytes the size of a data file, or null for any other object */
     public record Part(String key, Check check, @Nullable Long dataBytes) {
         Part(String key, Check check) {
             this(key, check, null);
@@ -123,10 +158,6 @@ public final class TableImages {
                 .map(commit -> ObjectKeys.root(image.tableId(), commit))
                 .forEach(key -> checks.put(key, copy -> SideFile.ROOT.unwrap(key, Files.readAllBytes(copy))));
         Set<String> keys = root.metadataKeys();
-        for (TableEdits.AddedFile added : root.editsOrNone().pendingFiles()) {
-            keys.add(added.file().key());
-            checks.put(added.file().key(), ofContent);
-        }
         for (StoredObject object : new EditPages(store.objects()).objectsOf(root, REQUEST_MILLIS)) {
             keys.add(object.key());
             checks.put(object.key(), copy -> DefinitionCopies.mapChecked(object, copy));
@@ -134,20 +165,25 @@ public final class TableImages {
         return Stream.concat(
                 // The rest is Iceberg's metadata, which install writes anew from the root.
                 keys.stream().map(key -> new Part(key, checks.getOrDefault(key, _ -> {}))),
-                root.manifests().stream()
-                        .flatMap(ref -> entries(root, ref).stream())
-                        .map(entry -> new Part(
-                                entry.key(),
-                                copy -> {
-                                    if (Files.size(copy) != entry.file().sizeBytes()) {
-                                        throw CorruptObjects.of(String.format(
-                                                Locale.ROOT,
-                                                "It should have %,d bytes",
-                                                entry.file().sizeBytes()));
-                                    }
-                                    ofContent.requireIntact(copy);
-                                },
-                                entry.file().sizeBytes())));
+                Stream.concat(
+                                root.editsOrNone().pendingFiles().stream().map(TableEdits.AddedFile::file),
+                                root.manifests().stream()
+                                        .flatMap(ref -> entries(root, ref).stream())
+                                        .map(FileEntry::file))
+                        .map(file -> partOf(file, ofContent)));
+    }
+
+    private static Part partOf(DataFile file, Check ofContent) {
+        return new Part(
+                file.key(),
+                copy -> {
+                    if (Files.size(copy) != file.sizeBytes()) {
+                        throw CorruptObjects.of(
+                                String.format(Locale.ROOT, "It should have %,d bytes", file.sizeBytes()));
+                    }
+                    ofContent.requireIntact(copy);
+                },
+                file.sizeBytes());
     }
 
     /** The objects that a table's definitions need besides. A restore may have to fall back on that of the version. */

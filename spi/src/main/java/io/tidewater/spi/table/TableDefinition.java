@@ -59,6 +59,12 @@ public record TableDefinition(
     public static final int NO_FIELD = 0;
 
     /**
+     * From feature level 8 on, the schema version of a raise lies this far beyond the last statement's. So a cluster whose backup lacks it
+     * can tell it from a lost statement's.
+     */
+    public static final int RAISE_GAP = 1 << 20;
+
+    /**
      * The times are by the wall clock. The table is erased once a majority of clocks have passed {@code untilMillis}.
      *
      * @param unconfirmed whether the times rest on one node's clock. Such a table is not erased
@@ -147,7 +153,7 @@ public record TableDefinition(
         if (featureLevel < ViewDefinition.LEVEL || views.stream().allMatch(ViewDefinition::isCurrent)) {
             return this;
         }
-        TableDefinition skipped = skipping(0);
+        TableDefinition skipped = skipping(featureLevel < 8 ? 0 : statementVersionAt(schema().version()) + RAISE_GAP);
         int version = skipped.schema().version();
         return (views.stream().anyMatch(ViewDefinition::needsRemaking) ? skipped.toBuilder() : next())
                 .views(views.stream().map(view -> view.madeCurrent(version)).toList())
@@ -294,6 +300,14 @@ public record TableDefinition(
                         .filter(pending -> pending <= version)
                         .reduce(Math.max(erasures.removed(), run.first() - 1), Math::max))
                 .orElse(version);
+    }
+
+    /** Likewise for a cut. The version that opened the table to edits stands for no statement until the cut has one. */
+    public int statementVersionAt(Cut cut) {
+        boolean isOnlyOpened =
+                cut.edits() == 0 && editedFrom > schemas.getFirst().version();
+        int version = statementVersionAt(cut.schemaVersion());
+        return isOnlyOpened && version == editedFrom ? statementVersionAt(editedFrom - 1) : version;
     }
 
     /** The next revision. The erasure's version must be the next. */
