@@ -83,7 +83,11 @@ final class AnnouncedEdits {
 
     /** How many of the first {@code count} can count at a watermark with these positions and this schema version. */
     CompletableFuture<Integer> within(long tableId, long[] positions, int version, int count, Deadline deadline) {
-        Predicate<Edit> counts = edit -> edit.liesWithin(positions, version);
+        return countWhile(tableId, edit -> edit.liesWithin(positions, version), count, deadline);
+    }
+
+    /** How many of the first {@code count} pass a test that no edit passes after one has failed it. */
+    CompletableFuture<Integer> countWhile(long tableId, Predicate<Edit> counts, int count, Deadline deadline) {
         EditStore edits = catalog.edits();
         return count == 0
                 ? CompletableFuture.completedFuture(0)

@@ -85,7 +85,7 @@ final class CountedEdits {
                 .exceptionally(_ -> Optional.empty());
     }
 
-    /** The same figures, each stage with the rows that its edits have added. Views and indexes have those at once, since a read computes what no piece covers. */
+    /** The same figures, each stage with the rows that its edits have added. */
     CompletableFuture<TableProgress> withAddedRows(TableProgress progress, Deadline deadline) {
         long tableId = progress.table().definition().id();
         CompletableFuture<TableProgress> all = CompletableFuture.completedFuture(progress);

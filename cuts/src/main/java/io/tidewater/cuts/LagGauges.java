@@ -2,6 +2,8 @@ package io.tidewater.cuts;
 
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.stage.DerivedStages;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,16 +13,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Publishes, for each kind of stage, the worst lag among the partitions that this node leads. */
+/** Publishes, for each kind of stage, the worst lag among the partitions that this node leads. A committer leads that of the edits. */
 public final class LagGauges {
     public static final List<String> KINDS = List.of("replicated", "durable", "view", "index");
 
     private static final long PERIOD_MILLIS = 5_000;
 
+    private final DerivedStages derived;
+
     /** Null while it cannot be measured. */
     private volatile @Nullable Map<String, Integer> worstMillis;
 
-    LagGauges(NodeContext node, Cluster cluster, LeaderWatermarks figures, Executor executor) {
+    LagGauges(NodeContext node, Cluster cluster, LeaderWatermarks figures, DerivedStages derived, Executor executor) {
+        this.derived = derived;
         KINDS.forEach(kind -> node.metrics()
                 .gauge(
                         nameOf(kind),
@@ -52,8 +57,34 @@ public final class LagGauges {
         CompletableFuture.allOf(tables.toArray(CompletableFuture<?>[]::new))
                 .orTimeout(PERIOD_MILLIS / 2, TimeUnit.MILLISECONDS)
                 .whenComplete((_, failure) -> worstMillis = failure == null
-                        ? worstOf(tables.stream().map(CompletableFuture::join).toList())
+                        ? withAddedRows(
+                                worstOf(tables.stream()
+                                        .map(CompletableFuture::join)
+                                        .toList()),
+                                cluster)
                         : null);
+    }
+
+    private @Nullable Map<String, Integer> withAddedRows(@Nullable Map<String, Integer> ofLogs, Cluster cluster) {
+        if (ofLogs == null) {
+            return null;
+        }
+        Map<String, Integer> worst = new HashMap<>(ofLogs);
+        cluster.state().liveTables().forEach(table -> {
+            Map<Long, DerivedStages.Added> added =
+                    derived.addedRowsHere(table.definition().id());
+            for (Stage stage : Stage.allOf(table.definition())) {
+                DerivedStages.Added own = added.get(stage.derivedId());
+                if (own != null) {
+                    worst.merge(kindOf(stage), own.lagMillis(), Math::max);
+                }
+            }
+        });
+        return worst;
+    }
+
+    private static String kindOf(Stage stage) {
+        return stage.name().split(":", 2)[0];
     }
 
     /** Null if this node can prove none of its leaderships, as when it is cut off. Its rows may then wait for any time. */
@@ -64,7 +95,7 @@ public final class LagGauges {
         return tables.stream()
                 .flatMap(table -> table.stages().stream())
                 .collect(Collectors.toMap(
-                        stage -> stage.stage().name().split(":", 2)[0],
+                        stage -> kindOf(stage.stage()),
                         stage -> IntStream.of(stage.lagMillis()).max().orElse(0),
                         Math::max));
     }

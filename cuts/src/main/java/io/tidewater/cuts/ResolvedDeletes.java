@@ -2,6 +2,7 @@ package io.tidewater.cuts;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.cuts.route.TableLookup;
@@ -23,17 +24,27 @@ final class ResolvedDeletes {
     private final Cluster cluster;
     private final TableLookup tables;
     private final DerivedStages derived;
+    private final AnnouncedEdits announced;
     private final Executor executor;
 
     /** By table, the last DELETE that this node has heard to be listed. That stays so when the resolver moves or starts again. */
     private final Map<Long, Integer> heard = new ConcurrentHashMap<>();
 
-    ResolvedDeletes(Cluster cluster, TableLookup tables, DerivedStages derived, Executor executor) {
+    private final Map<Long, Stall> stalls = new ConcurrentHashMap<>();
+
+    private record Stall(int edits, long sinceNanos) {}
+
+    ResolvedDeletes(
+            Cluster cluster, TableLookup tables, DerivedStages derived, AnnouncedEdits announced, Executor executor) {
+        this.announced = announced;
         this.cluster = cluster;
         this.tables = tables;
         this.derived = derived;
         this.executor = executor;
-        cluster.subscribe(state -> heard.keySet().retainAll(state.tables().keySet()));
+        cluster.subscribe(state -> {
+            heard.keySet().retainAll(state.tables().keySet());
+            stalls.keySet().retainAll(state.tables().keySet());
+        });
     }
 
     /** Fails if that cannot be proved either way. */
@@ -72,7 +83,33 @@ final class ResolvedDeletes {
                                         .filter(deletion -> deletion.schemaVersion() > listed)
                                         .findFirst()
                                         .map(deletion -> deletion.schemaVersion() - 1)
-                                        .orElse(Integer.MAX_VALUE))));
+                                        .orElse(Integer.MAX_VALUE))))
+                .thenCompose(held -> withLag(held, edits, deadline));
+    }
+
+    /** The resolver tells no time, so the wait counts from when this node first found it at this edit. */
+    private CompletableFuture<TableProgress> withLag(TableProgress progress, int edits, Deadline deadline) {
+        long tableId = progress.table().definition().id();
+        int listed = Math.max(
+                0,
+                heard.getOrDefault(tableId, 0) - progress.table().definition().editedFrom());
+        if (listed >= edits) {
+            stalls.remove(tableId);
+            return CompletableFuture.completedFuture(progress);
+        }
+        Stall stall = stalls.merge(
+                tableId, new Stall(listed, System.nanoTime()), (old, now) -> old.edits == now.edits ? old : now);
+        int lagMillis =
+                Math.clamp(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stall.sinceNanos), 0, Integer.MAX_VALUE);
+        return (listed == 0
+                        ? CompletableFuture.completedFuture(Position.NONE)
+                        : announced
+                                .get(tableId, listed, deadline)
+                                .thenApply(edit -> edit.added().through()))
+                .thenApply(position -> progress.with(
+                        Stage.RESOLVED,
+                        stage -> stage.lacking(new TableProgress.EditLag(
+                                position, lagMillis, "its resolver has yet to list the rows of an edit"))));
     }
 
     /** It asks the resolver only if the wanted DELETE is not known to be listed. */

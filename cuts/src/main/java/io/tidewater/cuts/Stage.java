@@ -48,6 +48,10 @@ public record Stage(String name, long derivedId) {
                 .or(() -> Optional.of(DURABLE).filter(_ -> PUBLISHED.name.equalsIgnoreCase(name)));
     }
 
+    boolean isViewOrIndex() {
+        return derivedId != 0 && !equals(RESOLVED);
+    }
+
     /** Whether the log itself says how far this stage is. */
     boolean isInLog() {
         return derivedId == 0 && !isInCatalog();

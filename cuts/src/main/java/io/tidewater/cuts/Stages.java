@@ -4,6 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
@@ -34,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ public final class Stages implements Cuts {
     private final FloorsInForce floors;
     private final StartRecords starts;
     private final ResolvedDeletes resolvedDeletes;
+    private final StagesOfAddedRows addedRows;
     private final ExpiringRows expiringRows;
     private final HeldWrites heldWrites;
     private final KeyHolds keyHolds;
@@ -80,13 +83,14 @@ public final class Stages implements Cuts {
         this.catalog = sources.catalog();
         this.floors = new FloorsInForce(cluster, catalog);
         this.starts = new StartRecords(fanout, cluster, sources.hotTier(), catalog);
-        this.resolvedDeletes = new ResolvedDeletes(cluster, tables, sources.derived(), timer);
         this.expiringRows = new ExpiringRows(cluster, catalog, timer);
         this.heldWrites = new HeldWrites(node, cluster);
         this.keyHolds = new KeyHolds(node, cluster);
         Executor blocking = work -> Thread.ofVirtual().name("edits").start(work);
         ProducerCalls producers = new ProducerCalls(node.peers(), cluster, router, sources.logs(), catalog);
         AnnouncedEdits announced = new AnnouncedEdits(producers, catalog, blocking);
+        this.resolvedDeletes = new ResolvedDeletes(cluster, tables, sources.derived(), announced, timer);
+        this.addedRows = new StagesOfAddedRows(cluster, sources, announced, timer);
         this.countedEdits = new CountedEdits(cluster, catalog, announced, timer);
         this.editCommitter = new EditCommitter(
                 node.nodeId(), node.background(), cluster, catalog, producers, announced, this, blocking);
@@ -104,7 +108,7 @@ public final class Stages implements Cuts {
 
         LeaderWatermarks figures =
                 new LeaderWatermarks(node.nodeId(), cluster, sources, starts, node.background(), timer);
-        new LagGauges(node, cluster, figures, timer);
+        new LagGauges(node, cluster, figures, sources.derived(), timer);
         LeaderWaits waits = new LeaderWaits(
                 node.nodeId(),
                 cluster,
@@ -287,7 +291,9 @@ public final class Stages implements Cuts {
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
         return collect(tableId, deadline)
                 .thenCompose(figures -> figures.table().definition().isEdited()
-                        ? countedEdits.count(figures, deadline)
+                        ? countedEdits
+                                .count(figures, deadline)
+                                .thenCompose(counted -> addedRows.hold(counted, deadline))
                         : CompletableFuture.completedFuture(figures))
                 .thenCompose(figures -> resolvedDeletes.hold(figures, deadline))
                 .thenCompose(figures -> countedEdits.withAddedRows(figures, deadline));
@@ -350,6 +356,11 @@ public final class Stages implements Cuts {
 
     private CompletableFuture<TokenProgress> progressOf(TableDefinition table, List<Token> tokens, Deadline deadline) {
         List<Token.Mark> marks = TokenMarks.in(table, tokens);
+        long added = TokenMarks.addedIn(table, tokens);
+        List<Integer> partitions = Stream.concat(
+                        marks.stream().map(Token.Mark::partition),
+                        Stream.of(table.partitionCount()).filter(_ -> added != Position.NONE))
+                .toList();
         // The figures come first: a row that is lost after the check would seem passed by any later figure.
         long[] committed = catalog.knownBoundary(table.id());
         return collect(table.id(), deadline)
@@ -358,8 +369,11 @@ public final class Stages implements Cuts {
                 .thenCombine(
                         TokenProgress.byDeletes(
                                 resolvedDeletes.areListed(table.id(), tokens, deadline.atMostMillis(CHECK_MILLIS)),
-                                marks),
-                        (progress, byDeletes) -> byDeletes.apply(progress));
+                                partitions),
+                        (progress, byDeletes) -> byDeletes.apply(progress))
+                .thenCombine(
+                        addedRows.progressOf(table, added, deadline),
+                        (progress, byAddedRows) -> byAddedRows.apply(progress));
     }
 
     /** The partitions of which nobody can say now whether their marks have survived. It fails if one is lost. */
@@ -393,11 +407,9 @@ public final class Stages implements Cuts {
         List<Token.Mark> marks = TokenMarks.in(table, tokens);
         Stage stage = stageOf(table, stageName);
         // A view that is dropped meanwhile ends the wait.
-        LeaderRound<Token.Mark> round = StageProtocol.awaiting(
-                fanout,
-                table.id(),
-                () -> stageOf(cluster.state().table(table.id()).definition(), stageName),
-                deadline);
+        Supplier<Stage> current =
+                () -> stageOf(cluster.state().table(table.id()).definition(), stageName);
+        LeaderRound<Token.Mark> round = StageProtocol.awaiting(fanout, table.id(), current, deadline);
         return router.askInRounds(table.id(), marks, Token.Mark::partition, deadline, round)
                 .thenAccept(missing -> {
                     if (!missing.isEmpty()) {
@@ -419,7 +431,7 @@ public final class Stages implements Cuts {
                 })
                 .thenCompose(_ -> stage.equals(Stage.RESOLVED)
                         ? resolvedDeletes.await(table.id(), tokens, deadline)
-                        : CompletableFuture.completedFuture(null));
+                        : addedRows.await(table, current, TokenMarks.addedIn(table, tokens), deadline));
     }
 
     private static Stage stageOf(TableDefinition table, String name) {

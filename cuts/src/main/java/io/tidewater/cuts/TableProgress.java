@@ -28,6 +28,9 @@ public record TableProgress(
         TablePlacement table, List<OfStage> stages, int schemaVersion, Floors floors, Map<String, Long> changeCounts) {
     /** A partition is named as behind once it lags by this much. */
     private static final int BEHIND_MILLIS = 1_000;
+
+    private static final String HELD_UP = "it is held up; a key that may read the table is told why";
+
     /** Rows become durable in batches, so that stage lags by seconds when all is well. */
     private static final int DURABLE_BEHIND_MILLIS = 30_000;
 
@@ -39,6 +42,7 @@ public record TableProgress(
      * @param maxSchemaVersion the stage's cut has no later one
      * @param edits those that count at the stage's cut
      * @param lastEdit the last of those, once it has been looked up
+     * @param editLag null unless it lacks what some edit has done
      */
     public record OfStage(
             Stage stage,
@@ -47,15 +51,16 @@ public record TableProgress(
             @Nullable String[] reasons,
             int maxSchemaVersion,
             int edits,
-            @Nullable Edit lastEdit) {
+            @Nullable Edit lastEdit,
+            @Nullable EditLag editLag) {
         static final int UNKNOWN_EDITS = -1;
 
         public OfStage(Stage stage, long[] positions, int[] lagMillis, @Nullable String[] reasons) {
-            this(stage, positions, lagMillis, reasons, Integer.MAX_VALUE, 0, null);
+            this(stage, positions, lagMillis, reasons, Integer.MAX_VALUE, 0, null, null);
         }
 
         OfStage through(Edit last) {
-            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, edits, last);
+            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, edits, last, editLag);
         }
 
         boolean isProven() {
@@ -64,11 +69,15 @@ public record TableProgress(
         }
 
         OfStage withEdits(int count) {
-            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, count, null);
+            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, count, null, editLag);
+        }
+
+        OfStage lacking(EditLag lag) {
+            return new OfStage(stage, positions, lagMillis, reasons, maxSchemaVersion, edits, lastEdit, lag);
         }
 
         OfStage upToSchema(int version) {
-            return new OfStage(stage, positions, lagMillis, reasons, version, edits, lastEdit);
+            return new OfStage(stage, positions, lagMillis, reasons, version, edits, lastEdit, editLag);
         }
 
         OfStage unproven(String reason) {
@@ -77,6 +86,17 @@ public record TableProgress(
             @Nullable String[] why = reasons.clone();
             Arrays.setAll(why, at -> Objects.requireNonNullElse(why[at], "").isEmpty() ? reason : why[at]);
             return new OfStage(stage, none, lagMillis, why);
+        }
+    }
+
+    /**
+     * A stage's figure for the partition of the table's edits, whose number is the count of the others.
+     *
+     * @param position among the added rows, or {@code Watermarks.UNPROVEN}
+     */
+    public record EditLag(long position, int lagMillis, String reason) {
+        public boolean isBehind() {
+            return position == Watermarks.UNPROVEN || lagMillis >= BEHIND_MILLIS;
         }
     }
 
@@ -106,9 +126,10 @@ public record TableProgress(
         @Nullable String[] reasons = stage.reasons().clone();
         for (int partition = 0; partition < reasons.length; partition++) {
             if (!Objects.requireNonNullElse(reasons[partition], "").isEmpty()) {
-                reasons[partition] = "it is held up; a key that may read the table is told why";
+                reasons[partition] = HELD_UP;
             }
         }
+        EditLag lag = stage.editLag();
         return new OfStage(
                 stage.stage(),
                 stage.positions(),
@@ -116,7 +137,8 @@ public record TableProgress(
                 reasons,
                 stage.maxSchemaVersion(),
                 stage.edits(),
-                stage.lastEdit());
+                stage.lastEdit(),
+                lag == null ? null : new EditLag(lag.position(), lag.lagMillis(), HELD_UP));
     }
 
     public Watermarks toWatermarks() {
@@ -168,8 +190,15 @@ public record TableProgress(
                 laggards.add(new Laggard(table.definition().name(), partition, stage.lagMillis()[partition], reason));
             }
         }
+        EditLag lag = stage.editLag();
+        long[] positions = Arrays.copyOf(stage.positions(), stage.positions().length + 1);
+        if (lag != null && lag.isBehind()) {
+            int partition = stage.positions().length;
+            positions[partition] = lag.position();
+            laggards.add(new Laggard(table.definition().name(), partition, lag.lagMillis(), lag.reason()));
+        }
         laggards.sort(Comparator.<Laggard, Boolean>comparing(
-                        laggard -> stage.positions()[laggard.partition()] != Watermarks.UNPROVEN)
+                        laggard -> positions[laggard.partition()] != Watermarks.UNPROVEN)
                 .thenComparing(Comparator.comparingLong(Laggard::lagMillis).reversed()));
         return laggards;
     }

@@ -53,6 +53,16 @@ final class TokenMarks {
         return List.copyOf(highest.values());
     }
 
+    /** The tokens' highest position among the rows that the table's edits have added. */
+    static long addedIn(TableDefinition table, List<Token> tokens) {
+        return tokens.stream()
+                .flatMap(Token::allMarks)
+                .filter(mark -> mark.tableId() == table.id() && mark.partition() == table.partitionCount())
+                .mapToLong(Token.Mark::position)
+                .max()
+                .orElse(Position.NONE);
+    }
+
     private static TidewaterException misfit(TableDefinition table) {
         return new TidewaterException(
                 ErrorCode.INVALID_TOKEN, "The token does not fit the partitions of table " + table.name());

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How far some tokens have got in one table, by stage. */
@@ -48,17 +49,23 @@ public record TokenProgress(String table, Map<String, OfStage> stages) {
 
     /** What the resolver's word on the tokens' DELETEs changes. Without its word, {@code resolved} is unproven and not behind. */
     static CompletableFuture<UnaryOperator<TokenProgress>> byDeletes(
-            CompletableFuture<Boolean> areListed, List<Token.Mark> marks) {
-        return areListed.handle((listed, failure) ->
-                progress -> failure == null && listed ? progress : progress.waitingAtResolved(marks, failure == null));
+            CompletableFuture<Boolean> areListed, List<Integer> partitions) {
+        return areListed.handle((listed, failure) -> progress -> failure == null && listed
+                ? progress
+                : progress.alsoWaiting(Stage.RESOLVED, partitions, failure == null));
     }
 
-    private TokenProgress waitingAtResolved(List<Token.Mark> marks, boolean isProven) {
-        List<Integer> all =
-                marks.stream().map(Token.Mark::partition).distinct().sorted().toList();
+    TokenProgress alsoWaiting(Stage stage, List<Integer> partitions, boolean isProven) {
         Map<String, OfStage> changed = new LinkedHashMap<>(stages);
         changed.computeIfPresent(
-                Stage.RESOLVED.name(), (_, known) -> new OfStage(all, isProven ? known.unproven() : all));
+                stage.name(),
+                (_, known) -> new OfStage(
+                        union(known.waiting(), partitions),
+                        isProven ? known.unproven() : union(known.unproven(), partitions)));
         return new TokenProgress(table, changed);
+    }
+
+    private static List<Integer> union(List<Integer> some, List<Integer> others) {
+        return Stream.concat(some.stream(), others.stream()).distinct().sorted().toList();
     }
 }

@@ -22,9 +22,7 @@ class TokenProgressTest {
         TokenProgress passed =
                 new TokenProgress("t", Map.of("resolved", new TokenProgress.OfStage(List.of(), List.of())));
         Function<CompletableFuture<Boolean>, TokenProgress> byWord =
-                word -> TokenProgress.byDeletes(word, List.of(new Token.Mark(1, 3, 9)))
-                        .join()
-                        .apply(passed);
+                word -> TokenProgress.byDeletes(word, List.of(3)).join().apply(passed);
 
         assertThat(byWord.apply(CompletableFuture.completedFuture(true))).isEqualTo(passed);
         assertThat(byWord.apply(CompletableFuture.completedFuture(false))

@@ -1,9 +1,12 @@
 package io.tidewater.derived;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
+import io.tidewater.core.Since;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.Handoff;
 import io.tidewater.derived.build.PieceMaintenance;
@@ -57,6 +60,14 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private static final long SWEEP_DELAY_MILLIS = 1_000;
     private static final long TRIM_MILLIS = 60_000;
     private static final long COPY_MILLIS = 3_000;
+
+    @Since(Added.FEATURE_LEVEL)
+    record AddedRows(Map<Long, Added> byStage) {}
+
+    @Since(Added.FEATURE_LEVEL)
+    static final Method<Long, AddedRows> ADDED_ROWS = Method.of(
+                    645, "added rows", Method.Lane.CONTROL, Long.class, AddedRows.class)
+            .withDetours();
 
     /** @param stages by the ID of their definition */
     private record Table(TablePlacement placement, Map<Long, Derivation> stages) {}
@@ -147,6 +158,8 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 Handoff.ASK,
                 (inquiry, _) -> CompletableFuture.completedFuture(new Handoff.Answer(
                         require(inquiry.stage()).state().giveHandoff(inquiry.epochs(), inquiry.asker()))));
+        peers.serve(
+                ADDED_ROWS, (tableId, _) -> CompletableFuture.completedFuture(new AddedRows(addedRowsHere(tableId))));
         peers.serve(SliceFolder.FOLD, (job, _) -> require(job.stage()).fold(job));
         peers.serve(SlicePatcher.PATCH, (job, _) -> require(job.stage()).patch(job));
         peers.serve(SliceMaker.MAKE, (job, _) -> require(job.stage()).make(job));
@@ -173,6 +186,22 @@ public final class StageService implements DerivedStages, AutoCloseable {
     public @Nullable Progress progress(long tableId, long stageId) {
         Derivation stage = stagesOf(tableId).get(stageId);
         return stage == null ? null : stage.progress();
+    }
+
+    @Override
+    public Map<Long, Added> addedRowsHere(long tableId) {
+        Map<Long, Added> byStage = new HashMap<>();
+        stagesOf(tableId).forEach((id, stage) -> stage.addedRows().ifPresent(added -> byStage.put(id, added)));
+        return byStage;
+    }
+
+    @Override
+    public CompletableFuture<Map<Long, Added>> askAboutAddedRows(long tableId, Deadline deadline) {
+        String committer = parts.cluster().state().table(tableId).committer();
+        return parts.node()
+                .peers()
+                .call(committer, ADDED_ROWS, tableId, deadline.remainingMillis())
+                .thenApply(AddedRows::byStage);
     }
 
     @Override

@@ -93,6 +93,7 @@ final class Backfill implements Task.Step {
 
     @Override
     public long run() {
+        stage.noteAddedRows();
         if (!stage.isCommitter() || !stage.state().isLoaded()) {
             runs.forgetFailures();
             return Task.SLEEP;

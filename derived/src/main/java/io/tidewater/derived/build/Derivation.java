@@ -27,6 +27,7 @@ import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -109,6 +110,10 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Threads slicing;
 
     private volatile boolean isCommitter;
+
+    /** Null unless this node is the committer. */
+    private volatile @Nullable AddedRowsProgress addedRows;
+
     private volatile boolean isClosed;
     private volatile long restMillis;
     private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
@@ -408,6 +413,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         }
         boolean wasCommitter = isCommitter;
         isCommitter = placement.committer().equals(self);
+        if (isCommitter != wasCommitter) {
+            addedRows = isCommitter ? new AddedRowsProgress(parts, id.tableId()) : null;
+        }
         if (isCommitter && !wasCommitter) {
             collecting.wakeAfter(deleteAfterMillis);
         }
@@ -426,6 +434,18 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         saving.wake();
         merging.wake();
         layersChanged();
+    }
+
+    /** Starts the clock of any new ones. */
+    void noteAddedRows() {
+        addedRows();
+    }
+
+    /** Empty unless this node is the committer. */
+    public Optional<DerivedStages.Added> addedRows() {
+        TablePlacement table = parts.cluster().state().tables().get(id.tableId());
+        AddedRowsProgress term = addedRows;
+        return table == null || term == null ? Optional.empty() : Optional.of(term.of(table.definition(), progress()));
     }
 
     public DerivedStages.Progress progress() {

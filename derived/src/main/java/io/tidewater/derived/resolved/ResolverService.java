@@ -140,6 +140,16 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
     }
 
     @Override
+    public Map<Long, Added> addedRowsHere(long tableId) {
+        return views.addedRowsHere(tableId);
+    }
+
+    @Override
+    public CompletableFuture<Map<Long, Added>> askAboutAddedRows(long tableId, Deadline deadline) {
+        return views.askAboutAddedRows(tableId, deadline);
+    }
+
+    @Override
     public void onProgress(LongConsumer listener) {
         listeners.add(listener);
         views.onProgress(listener);

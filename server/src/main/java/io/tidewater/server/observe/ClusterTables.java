@@ -197,20 +197,28 @@ public final class ClusterTables {
                 .toList();
         return asked.stream()
                 .map(CompletableFuture::join)
-                .flatMap(progress -> progress.stages().stream()
-                        .flatMap(stage -> IntStream.range(0, stage.positions().length)
-                                .mapToObj(partition -> {
-                                    long position = stage.positions()[partition];
-                                    String reason = progress.whyBehind(stage, partition);
-                                    return row(
-                                            progress.table().definition().name(),
-                                            stage.stage().name(),
-                                            partition,
-                                            position == Watermarks.UNPROVEN ? null : position,
-                                            (long) stage.lagMillis()[partition],
-                                            reason != null,
-                                            reason);
-                                })));
+                .flatMap(progress -> progress.stages().stream().flatMap(stage -> watermarks(progress, stage)));
+    }
+
+    /** The partition of the edits has a row while the stage lacks one of them. */
+    private static Stream<List<@Nullable Object>> watermarks(TableProgress progress, TableProgress.OfStage stage) {
+        int logs = stage.positions().length;
+        TableProgress.EditLag lag = stage.editLag();
+        return IntStream.range(0, lag == null ? logs : logs + 1).mapToObj(partition -> {
+            TableProgress.EditLag ofEdits = partition == logs ? lag : null;
+            long position = ofEdits == null ? stage.positions()[partition] : ofEdits.position();
+            String reason = ofEdits == null
+                    ? progress.whyBehind(stage, partition)
+                    : ofEdits.isBehind() ? ofEdits.reason() : null;
+            return row(
+                    progress.table().definition().name(),
+                    stage.stage().name(),
+                    partition,
+                    position == Watermarks.UNPROVEN ? null : position,
+                    (long) (ofEdits == null ? stage.lagMillis()[partition] : ofEdits.lagMillis()),
+                    reason != null,
+                    reason);
+        });
     }
 
     private Stream<List<@Nullable Object>> failures(Access access, Deadline deadline) {

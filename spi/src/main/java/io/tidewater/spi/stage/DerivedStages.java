@@ -1,7 +1,9 @@
 package io.tidewater.spi.stage;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Since;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,24 @@ public interface DerivedStages {
      * @param reason why it is slow, such as a backfill's progress or its last failure; empty when all is well
      */
     record Progress(long[] positions, String reason) {}
+
+    /**
+     * How far one view or index has got with the rows that edits have added.
+     *
+     * @param through all of them up to this position are in pieces
+     * @param isProven whether no node has ever been told of a later position
+     * @param lagMillis how long the oldest that it lacks has waited
+     */
+    @Since(Added.FEATURE_LEVEL)
+    record Added(long through, boolean isProven, int lagMillis, String reason) {
+        public static final int FEATURE_LEVEL = 8;
+    }
+
+    /** By the IDs of the table's views and indexes. It has none unless this node is the table's committer. */
+    Map<Long, Added> addedRowsHere(long tableId);
+
+    /** The same, from the committer. */
+    CompletableFuture<Map<Long, Added>> askAboutAddedRows(long tableId, Deadline deadline);
 
     /** By the view's or index's ID. Null if it has not started here. */
     @Nullable
