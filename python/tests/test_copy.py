@@ -113,6 +113,12 @@ def test_values_keep_their_meaning(client, table, folder, options):
         ("DECIMAL(5,2)", 1.25, float("nan")),
         ("BIGINT", "1", "1.5"),
         ("DOUBLE", "0.1", str(2**53 + 1)),
+        ("DOUBLE", "1e22", "9007199254740993.0"),
+        ("REAL", "16777216.0", "12345678.9"),
+        ("REAL", "1e-30", "1e-60"),
+        ("TIMESTAMP", "2026-07-25 10:00:00 +0100", "2026-07-25 10:00:00 BST"),
+        ("TIMESTAMP", "2026-07-25 10:00:00 UTC", "2026-07-25 10:00:00 CST"),
+        ("TIMESTAMPTZ", "2026-03-29 00:30:00 Europe/London", "2026-03-29 01:30:00 Europe/London"),
         ("DATE", "2026-12-25", "25/12/26"),
         ("TIMESTAMP", "2027/01/05 10:00", "05/01/27 10:00:00"),
         ("BOOLEAN", 1, 2),
@@ -143,6 +149,7 @@ def test_a_column_whose_values_the_engine_would_change_is_refused(client, table,
     for name, content in {
         "wide": {"n": [1], "v": pa.array([Decimal(2**53 + 1)], wide)},
         "nested": {"v": pa.array([[Decimal(2**53 + 1)]], pa.list_(wide)), "n": [1]},
+        "cased": {"n": [1], "v": [[{"a": 1, "A": 2}]]},
         "duration": {"n": [1], "v": [dt.timedelta(seconds=5)]},
         "index": pa.Table.from_pandas(pandas.DataFrame({"n": [1]}).rename_axis("v")),
     }.items():
@@ -150,7 +157,71 @@ def test_a_column_whose_values_the_engine_would_change_is_refused(client, table,
         with pytest.raises(TidewaterError, match=f"INVALID_ROW: {folder.address}{name}: .*(column|index) v"):
             client.query(f"COPY {table} FROM '{folder.address}{name}'")
 
-    assert client.query(f"COPY {table} FROM '{folder.address}' (SKIP v)").to_dicts()[0]["rows"] == 4
+    assert client.query(f"COPY {table} FROM '{folder.address}' (SKIP v)").to_dicts()[0]["rows"] == 5
+
+
+def test_a_duration_that_has_become_a_folder_is_refused(client, table, folder):
+    client.query(f"CREATE TABLE {table} (n BIGINT, v BIGINT) WITH (partitions = 1)")
+    frame = pandas.DataFrame({"n": [1], "v": [dt.timedelta(seconds=5)]})
+    pq.write_to_dataset(pa.Table.from_pandas(frame), folder.path, ["v"], filesystem=folder.files)
+
+    with pytest.raises(TidewaterError, match="column v, a period or duration"):
+        client.query(f"COPY {table} FROM '{folder.address}'")
+
+
+SPARK = "org.apache.spark."
+
+
+@pytest.mark.parametrize(
+    ("marks", "is_old"),
+    [
+        ({f"{SPARK}version": "3.5.1", f"{SPARK}legacyDateTime": "", f"{SPARK}legacyINT96": ""}, True),
+        ({f"{SPARK}version": "2.4.8"}, True),
+        ({"writer.date.proleptic": "false"}, True),
+        ({f"{SPARK}version": "3.5.1"}, False),
+    ],
+)
+def test_early_days_of_the_old_calendar_are_refused(client, table, folder, marks, is_old):
+    client.query(f"CREATE TABLE {table} (v TEXT) WITH (partitions = 1)")
+    days = [dt.date(1582, 10, 15), dt.date(1582, 10, 14)]
+    times = [dt.datetime(year, 1, 1, tzinfo=dt.UTC) for year in (1900, 1899)]
+    in_maps = pa.array([[("a", [day])] for day in days], pa.map_(pa.string(), pa.list_(pa.date32())))
+    for name, pair in {"days": days, "times": times, "int96": times, "nested": in_maps}.items():
+        content = pa.table({"v": pair}).replace_schema_metadata(marks)
+        folder.put(name, content, use_deprecated_int96_timestamps=name == "int96")
+        if is_old:
+            with pytest.raises(TidewaterError, match=f"{name}, row 2, column v: .* old calendar"):
+                client.query(f"COPY {table} FROM '{folder.address}{name}'")
+        else:
+            assert client.query(f"COPY {table} FROM '{folder.address}{name}'").to_dicts()[0]["rows"] == 2
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_a_page_that_fails_its_checksum_is_refused(client, table, folder, version):
+    client.query(f"CREATE TABLE {table} (n BIGINT, wh BIGINT) WITH (partitions = 1)")
+    written = io.BytesIO()
+    options = {"use_dictionary": ["n"], "write_statistics": False, "compression": "none", "data_page_size": 100}
+    rows = pa.table({"n": range(5000), "wh": [1] * 4999 + [0x5A5B5C5D]})
+    pq.write_table(rows, written, write_page_checksum=True, data_page_version=version, **options)
+    folder.put("whole", written.getvalue())
+    folder.put("flipped", written.getvalue().replace(b"\x5d\x5c\x5b\x5a", b"\x5d\x5c\x5b\x5b"))
+
+    with pytest.raises(TidewaterError, match="flipped: in column wh, a page is damaged"):
+        client.query(f"COPY {table} FROM '{folder.address}flipped'")
+    client.query(f"COPY {table} FROM '{folder.address}whole'")
+    client.query(f"COPY {table} FROM '{folder.address}flipped' (SKIP wh)")
+
+    assert values(client, f"SELECT count(*), max(wh) FROM {table}") == [(10_000, 0x5A5B5C5D)]
+
+
+def test_json_within_a_files_lists_keeps_every_digit(client, table, folder):
+    client.query(f"CREATE TABLE {table} (v JSON) WITH (partitions = 1)")
+    exact = '{"total":12345678901234567.89}'
+    folder.put("a", {"v": pa.ListArray.from_arrays([0, 1], pa.array([exact], pa.json_()))})
+
+    client.query(f"COPY {table} FROM '{folder.address}'")
+
+    assert values(client, f"FROM {table}") == [(f"[{exact}]",)]
 
 
 def test_folders_give_columns_and_hidden_files_are_left_out(client, table, folder):
@@ -262,6 +333,38 @@ def test_an_export_is_read_by_others_and_by_copy(cluster, client, table, folder)
     assert (read("none").column_names, read("none").num_rows) == (["n", "k", "d"], 0)
     with pytest.raises(TidewaterError, match="only into an empty folder"):
         client.query(f"COPY {table} TO '{folder.address}all/'")
+
+
+def test_an_export_keeps_nested_names_and_values(client, folder):
+    exact = '{"total":12345678901234567.89}'
+    columns = {
+        "named": """{'INTERVAL': 15, 'a "HUGEINT", b': 1::HUGEINT}""",
+        "label": "'INTERVAL'::ENUM('INTERVAL', 'it''s (a, b]')",
+        "documents": f"['{exact}'::JSON, 'null', NULL]",
+    }
+    select = ", ".join(f"{sql} AS {name}" for name, sql in columns.items())
+
+    client.query(f"COPY (SELECT {select}) TO '{folder.address}'")
+
+    assert pq.read_table(folder.path, filesystem=folder.files).to_pylist() == [
+        {
+            "named": {"INTERVAL": 15, 'a "HUGEINT", b': 1},
+            "label": "INTERVAL",
+            "documents": [exact, "null", None],
+        }
+    ]
+
+
+def test_rows_that_grow_wide_are_exported_in_small_groups(client, folder):
+    select = "SELECT repeat('x', CASE WHEN n < 5000 THEN 1 ELSE 50000 END) AS v FROM range(9000) t(n)"
+
+    client.query(f"COPY ({select}) TO '{folder.address}'")
+
+    parts = pq.ParquetDataset(folder.path, filesystem=folder.files).files
+    files = [pq.ParquetFile(part, filesystem=folder.files) for part in parts]
+    groups = [file.read_row_group(index) for file in files for index in range(file.num_row_groups)]
+    assert sum(group.num_rows for group in groups) == 9000
+    assert max(group.nbytes for group in groups) < 64 << 20
 
 
 def test_a_failed_export_leaves_nothing(client, folder):

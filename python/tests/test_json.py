@@ -3,6 +3,7 @@
 import json
 from decimal import Decimal
 
+import numpy
 import pandas
 import psycopg
 import pyarrow
@@ -65,6 +66,58 @@ def test_every_way_in_keeps_every_digit(cluster, client, events, tmp_path):
     for answer in hot, post(cluster, "/v1/sql", select):
         assert answer["columns"][0]["type"] == "JSON"
         assert [doc for doc, _ in answer["rows"]] == [DOCUMENT] * 30
+
+
+def test_python_gives_each_value_its_own_json(client, events):
+    labels = pyarrow.map_(pyarrow.string(), pyarrow.int64())
+    deep = pyarrow.struct({"all": pyarrow.list_(pyarrow.map_(pyarrow.int64(), labels))})
+    phases = [{"volts": 230}, {"volts": 0.5, "amps": 5}]
+    producer = client.producer(events)
+
+    producer.write(pyarrow.table({"doc": pyarrow.array([{"all": [[(7, [("a", 1)])], None]}], deep)}))
+    producer.write([{"doc": Decimal("1.10")}, {"doc": [numpy.array([1, 2])]}])
+    producer.write(pandas.DataFrame({"doc": [numpy.array(phases), numpy.array([1]), numpy.array([0.5]), 7]}))
+    with pytest.raises(TidewaterError, match="a key twice"):
+        producer.write(pyarrow.table({"doc": pyarrow.array([[("a", 1), ("a", 2)]], labels)}))
+
+    stored = [
+        row["doc"] for row in client.query(f"SELECT doc::TEXT AS doc FROM {events} ORDER BY _position").to_dicts()
+    ]
+    assert stored == [
+        '{"all":[{"7":{"a":1}},null]}',
+        "1.10",
+        "[[1,2]]",
+        '[{"volts":230},{"volts":0.5,"amps":5}]',
+        "[1]",
+        "[0.5]",
+        "7",
+    ]
+
+
+def test_python_changes_no_string_for_its_neighbours_or_an_earlier_column(client, table):
+    client.query(f"CREATE TABLE {table} (note TEXT, spare JSON) WITH (partitions = 1)")
+    producer = client.producer(table)
+
+    with pytest.raises(TidewaterError, match="INVALID_ROW: Column note has lists or dicts beside 'fuse blown'"):
+        producer.write(pandas.DataFrame({"note": ["fuse blown", ["two", "notes"]]}))
+    producer.write([{"note": Decimal("1.10")}])
+    client.query(f"ALTER TABLE {table} RENAME COLUMN note TO old")
+    client.query(f"ALTER TABLE {table} RENAME COLUMN spare TO note")
+    producer.write([{"note": Decimal("2.20")}])
+
+    assert client.query(f"FROM {table} ORDER BY _position").to_dicts() == [
+        {"old": "1.10", "note": None},
+        {"old": None, "note": "2.20"},
+    ]
+
+
+def test_json_within_a_results_lists_and_structs_keeps_every_digit(cluster, client, events):
+    client.query(f"INSERT INTO {events} VALUES (1, $1)", [TEXT])
+    nested = "list(doc), list({'a\"b': doc, 'n': id}), map(['k'], list(doc)), row(NULL::JSON, []::JSON[])"
+
+    answer = post(cluster, "/v1/sql", json.dumps({"sql": f"SELECT {nested} FROM {events} GROUP BY id ORDER BY id"}))
+
+    assert answer["rows"] == [[[DOCUMENT], [{'a"b': DOCUMENT, "n": 1}], {"k": DOCUMENT}, [None, []]]]
 
 
 def test_text_that_is_no_json_is_refused(cluster, client, events, tmp_path):

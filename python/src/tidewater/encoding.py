@@ -75,11 +75,19 @@ def _plain(value: object) -> object:
     raise TypeError(f"Tidewater has no type for a {type(value).__name__}")
 
 
+def _plain_in_row(value: object) -> object:
+    """A decimal is a number, since a column of JSON would keep a string as one."""
+    if isinstance(value, decimal.Decimal):
+        return _Digits(value).marked if value.is_finite() else float(value)
+    return _plain(value)
+
+
 _ENCODER = json.JSONEncoder(default=_plain, separators=(",", ":"))
+_ROW_ENCODER = json.JSONEncoder(default=_plain_in_row, separators=(",", ":"))
 
 
-def to_json(value: object) -> bytes:
-    text = _ENCODER.encode(value)
+def to_json(value: object, encoder: json.JSONEncoder = _ENCODER) -> bytes:
+    text = encoder.encode(value)
     return (_Digits.MARKED.sub(r"\1", text) if _Digits.MARK in text else text).encode()
 
 
@@ -176,8 +184,10 @@ def _made_alike(column: "pandas.Series[Any]", name: str) -> list[object] | None:
     """
     classes = set(map(type, column.dropna()))
     # Arrow would give all objects the same names, and all numbers in one place the same type.
-    if any(issubclass(kind, Mapping | list | tuple) for kind in classes):
-        return [None if missing else _json_text(value) for value, missing in zip(column, column.isna(), strict=True)]
+    if any(issubclass(kind, Collection) for kind in classes - {str, *_BYTES}) and any(map(_is_nested, column)):
+        return [
+            None if missing else _cell_as_json(cell, name) for cell, missing in zip(column, column.isna(), strict=True)
+        ]
     # Arrow would take a NumPy time's unit of 10 s for 1 s.
     if len(classes) <= 1 and not any(kind.__name__ == "datetime64" for kind in classes):
         return None
@@ -196,6 +206,18 @@ def _made_alike(column: "pandas.Series[Any]", name: str) -> list[object] | None:
     if any(map(_has_time, days)) or isinstance(next(filter(None, days)), datetime.datetime):
         return [day and _as_time(day) for day in days]
     return values
+
+
+def _is_nested(value: object) -> bool:
+    return isinstance(value, Mapping) or _is_list(value)
+
+
+def _cell_as_json(cell: object, name: str) -> str | None:
+    """A string is refused, since it means itself in a column of text, and what it spells in one of JSON."""
+    if not _is_nested(cell) and _family(_without_numpy(cell)) not in (bool, int, float, decimal.Decimal):
+        message = f"Column {name} has lists or dicts beside {cell!r}; write dicts, or make each cell JSON's text"
+        raise TidewaterError("INVALID_ROW", message[:_MAX_MESSAGE], outcome="not_written")
+    return _json_text(cell)
 
 
 def _without_numpy(value: Any) -> object:
@@ -241,24 +263,73 @@ def _without_nesting(rows: "pyarrow.Table | pyarrow.RecordBatch") -> "pyarrow.Ta
     for index, field in enumerate(rows.schema):
         if pyarrow.types.is_nested(field.type):
             values = rows.column(index).to_pylist()
-            if pyarrow.types.is_map(field.type):
-                values = [pairs if pairs is None else dict(pairs) for pairs in values]
+            if _has_map(field.type):
+                values = [_with_objects(value, field.type, field.name) for value in values]
             rows = rows.set_column(index, field.name, pyarrow.array(map(_json_text, values), "large_string"))
     return rows
+
+
+def _parts_of(kind: Any) -> list[Any]:
+    if isinstance(kind, pyarrow.BaseExtensionType):
+        return [kind.storage_type]
+    if pyarrow.types.is_dictionary(kind):
+        return [kind.value_type]
+    return [kind.field(index).type for index in range(kind.num_fields)]
+
+
+def _has_map(kind: Any) -> bool:
+    return pyarrow.types.is_map(kind) or any(map(_has_map, _parts_of(kind)))
+
+
+def _with_objects(value: Any, kind: Any, name: str) -> object:
+    """Arrow gives a map as a list of pairs, which only its type tells from any other list."""
+    if value is None or not _has_map(kind):
+        return value
+    if pyarrow.types.is_map(kind):
+        entries = {_key_text(key): _with_objects(each, kind.item_type, name) for key, each in value}
+        if len(entries) < len(value):
+            raise TidewaterError("INVALID_ROW", f"Column {name} has a map with a key twice", outcome="not_written")
+        return entries
+    if pyarrow.types.is_struct(kind):
+        return {field.name: _with_objects(value[field.name], field.type, name) for field in kind}
+    if pyarrow.types.is_union(kind):
+        raise TidewaterError("INVALID_ROW", f"Column {name} has a map in a union", outcome="not_written")
+    part = _parts_of(kind)[-1]
+    is_list = kind.num_fields == 1
+    return [_with_objects(each, part, name) for each in value] if is_list else _with_objects(value, part, name)
+
+
+def _key_text(key: object) -> str:
+    if isinstance(key, str):
+        return key
+    text = to_json(key).decode()
+    return json.loads(text) if text.startswith('"') else text
 
 
 def names_in(rows: Sliceable) -> set[str]:
     return set().union(*rows) if isinstance(rows, list) else set(rows.schema.names)
 
 
-def to_sequence(rows: Rows, is_column: Callable[[str], bool]) -> Sliceable:
+def to_sequence(rows: Rows, is_column: Callable[[str], bool], is_text: Callable[[str], bool]) -> Sliceable:
     if hasattr(rows, "to_parquet"):
         return _without_nesting(_from_frame(_with_index(cast("pandas.DataFrame", rows))))
     if isinstance(rows, pyarrow.Table | pyarrow.RecordBatch):
         _refuse_lost_index(rows.schema, is_column)
         _refuse_addresses(rows)
         return _without_nesting(rows)
-    return list(map(_as_it_is_now, [rows] if isinstance(rows, Mapping) else rows))
+    copies = list(map(_as_it_is_now, [rows] if isinstance(rows, Mapping) else rows))
+    _spell_decimals([row for row in copies if isinstance(row, dict)], is_text)
+    return copies
+
+
+def _spell_decimals(rows: list[dict[str, Any]], is_text: Callable[[str], bool]) -> None:
+    """A column of text takes no number."""
+    holding = [row for row in rows if decimal.Decimal in map(type, row.values())]
+    names = {name for row in holding for name, value in row.items() if isinstance(value, decimal.Decimal)}
+    for name in filter(is_text, names):
+        for row in holding:
+            if isinstance(row.get(name), decimal.Decimal):
+                row[name] = str(row[name])
 
 
 def _as_it_is_now(value: Any) -> Any:
@@ -266,21 +337,33 @@ def _as_it_is_now(value: Any) -> Any:
     if isinstance(value, Mapping):
         if _IMMUTABLE.issuperset(map(type, value.values())):
             return dict(value)
-        return {name: each if type(each) in _IMMUTABLE else _nested(each) for name, each in value.items()}
+        return {name: _copy_of(each) for name, each in value.items()}
     return _nested(value)
+
+
+def _copy_of(value: Any) -> Any:
+    """A NumPy array in a dict's column is refused later, since it is more likely a number that was not taken out."""
+    if type(value) in _IMMUTABLE:
+        return value
+    return value.copy() if _is_array(value) else _nested(value)
 
 
 def _nested(value: Any) -> Any:
     """A copy of a column's value, or of a part of one."""
     if isinstance(value, dict | Mapping):
         return {name: each if type(each) in _JSON_SCALARS else _nested(each) for name, each in value.items()}
-    if isinstance(value, list | tuple):
-        return [each if type(each) in _JSON_SCALARS else _nested(each) for each in value]
     if isinstance(value, decimal.Decimal):
         return _Digits(value)
     if isinstance(value, _BYTES):
         return bytes(value)
-    return value.copy() if type(value).__name__ in ("ndarray", "MaskedArray") else value
+    # Any other collection, such as a Series or an array with named fields, would lose its labels.
+    if isinstance(value, list | tuple | set | frozenset) or (_is_array(value) and value.ndim and _kind(value) != "V"):
+        return [each if type(each) in _JSON_SCALARS else _nested(each) for each in value]
+    return value.copy() if _is_array(value) else value
+
+
+def _is_array(value: object) -> bool:
+    return type(value).__name__ in ("ndarray", "MaskedArray")
 
 
 def _blob_columns(rows: list[Mapping[str, Any]]) -> list[str]:
@@ -319,7 +402,7 @@ def _compact(rows: "pyarrow.Table | pyarrow.RecordBatch") -> pyarrow.Table:
 def encode_rows(rows: Sliceable) -> tuple[bytes, str, dict[str, str]]:
     """Returns a write's body, its content type and the arguments that go with them."""
     if isinstance(rows, list):
-        return to_json(rows), "application/json", {"blobs": to_json(_blob_columns(rows)).decode()}
+        return to_json(rows, _ROW_ENCODER), "application/json", {"blobs": to_json(_blob_columns(rows)).decode()}
     if any(pyarrow.types.is_dictionary(kind) or str(kind) in _WITHOUT_VIEWS for kind in rows.schema.types):
         rows = _compact(rows)
     sink = pyarrow.BufferOutputStream()

@@ -19,6 +19,7 @@ Level: TypeAlias = Literal["accepted", "replicated", "durable"]
 _REMEMBERED_BATCHES = 32
 _MAX_BODY_BYTES = 64 << 20
 _NEVER_USED_SEQUENCE = 2**63 - 1
+_TEXT_TYPES = ("TEXT", "VARCHAR")
 
 
 @dataclass(frozen=True)
@@ -87,7 +88,9 @@ class Producer:
         self._path = path
         self._id = producer_id
         self._timeout = timeout
-        self._table_id = transport.call(path, timeout)["table_id"]
+        table = transport.call(path, timeout)
+        self._table_id = table["table_id"]
+        self._types = _types_of(table.get("columns", []))
         self._earlier = EarlierRows(transport, path, producer_id, timeout)
         #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
         self._held: list[tuple[_Batch, str]] = []
@@ -123,9 +126,7 @@ class Producer:
         """
         if self._write:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
-        whole = to_sequence(
-            rows, lambda name: any(name.lower() == column["name"].lower() for column in self._columns())
-        )
+        whole = to_sequence(rows, lambda name: name.lower() in _types_of(self._columns()), self._is_text)
         before = self._bookmark
         write = self._begin(whole, level)
         left = self._bookmark.inherited
@@ -478,6 +479,13 @@ class Producer:
     def _columns(self) -> Any:
         return self._transport.call(self._path, self._timeout)["columns"]
 
+    def _is_text(self, name: str) -> bool:
+        """A stale no leads to a refusal. A stale yes could put a string in a column of JSON, so it is checked."""
+        folded = str(name).lower()
+        if self._types.get(folded, "TEXT").startswith(_TEXT_TYPES):
+            self._types = _types_of(self._columns())
+        return self._types.get(folded, "").startswith(_TEXT_TYPES)
+
     def _status(self, sequence: int, level: Level = "replicated") -> Any:
         body = {
             "producer": self._id,
@@ -494,6 +502,10 @@ class Producer:
     def _adopt(self, status: Any) -> None:
         self._generation = status["generation"]
         self._incarnation = status["incarnation"]
+
+
+def _types_of(columns: Any) -> dict[str, str]:
+    return {column["name"].lower(): column["type"] for column in columns}
 
 
 def _halves(rows: Sliceable) -> list[Sliceable]:

@@ -1,7 +1,5 @@
 package io.tidewater.columns.parquet;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.task.Threads;
@@ -13,15 +11,15 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Enumeration;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -51,10 +49,6 @@ public final class ForeignFile {
     /** Early releases of parquet-mr left a dictionary's header out of its chunk's size. */
     private static final int SLACK_BYTES = 256;
 
-    private static final int MAX_DECIMAL_DIGITS = 38;
-    private static final String ARROW_KEY = "ARROW:schema";
-    private static final String PANDAS_KEY = "pandas";
-
     /** Reads exactly these bytes of the file. */
     public interface Ranges {
         byte[] read(long offset, int length);
@@ -67,14 +61,20 @@ public final class ForeignFile {
      * A column at the top of the file's schema.
      *
      * @param fault why the engine would not give its values as they were written, or null
+     * @param hasOldCalendar whether its early dates and times are of the {@link OldCalendar}
      */
-    public record Field(String name, @Nullable String fault) {}
+    public record Field(String name, @Nullable String fault, boolean hasOldCalendar) {}
 
     /**
+     * @param folderFaults why a folder's name would not give a column's value as it was written, by the column's folded name
      * @param lostIndex the name of a pandas index for which no column was written, or null
      * @param rawTimes the copy's further columns, which follow the stored ones
      */
-    public record Fields(List<Field> stored, @Nullable String lostIndex, List<RawTimes> rawTimes) {}
+    public record Fields(
+            List<Field> stored,
+            Map<String, String> folderFaults,
+            @Nullable String lostIndex,
+            List<RawTimes> rawTimes) {}
 
     private final String name;
     private final long sizeBytes;
@@ -115,7 +115,12 @@ public final class ForeignFile {
                 groups.add(group);
             }
         });
-        Fields own = fieldsOf(footer);
+        ForeignSchema schema;
+        try {
+            schema = new ForeignSchema(footer);
+        } catch (IOException e) {
+            throw invalid("has damaged metadata of Arrow or pandas");
+        }
         footer.unsetKey_value_metadata();
         long start = groups.stream().mapToLong(this::startOf).min().orElse(0);
         long end = Math.min(
@@ -124,9 +129,12 @@ public final class ForeignFile {
                         .map(group -> moved(group, Integer.BYTES - start))
                         .toList())
                 .setNum_rows(groups.stream().mapToLong(RowGroup::getNum_rows).sum());
-        Fields fields;
+        if (groups.stream().anyMatch(group -> group.columns.size() != schema.chunkCount())) {
+            throw invalid("has a damaged footer");
+        }
+        List<RawTimes> rawTimes;
         try {
-            fields = new Fields(own.stored, own.lostIndex, RawTimes.addTo(footer));
+            rawTimes = RawTimes.addTo(footer);
         } catch (IndexOutOfBoundsException _) {
             throw invalid("has a damaged footer");
         }
@@ -152,7 +160,17 @@ public final class ForeignFile {
             out.write(littleEndian(footerBytes.size()));
             out.write(littleEndian(Footer.MAGIC));
         }
-        return fields;
+        try (FileChannel copy = FileChannel.open(to)) {
+            for (RowGroup group : footer.row_groups) {
+                for (int chunk = 0; chunk < schema.chunkCount(); chunk++) {
+                    ColumnMetaData pages = group.columns.get(chunk).meta_data;
+                    if (!PageChecksums.hold(copy, startOf(pages), pages.num_values)) {
+                        schema.noteDamage(chunk);
+                    }
+                }
+            }
+        }
+        return schema.fields(rawTimes);
     }
 
     /** Leaves out all that lies outside the chunks, and the statistics, on which the engine would act without checking them. */
@@ -175,45 +193,6 @@ public final class ForeignFile {
             chunks.add(new ColumnChunk(0).setMeta_data(moved));
         }
         return new RowGroup(chunks, group.total_byte_size, group.num_rows);
-    }
-
-    private Fields fieldsOf(FileMetaData footer) {
-        Set<String> counts = new HashSet<>();
-        String index = null;
-        try {
-            for (KeyValue entry : Objects.requireNonNullElse(footer.key_value_metadata, List.<KeyValue>of())) {
-                byte[] value = entry.value.getBytes(UTF_8);
-                if (entry.key.equals(ARROW_KEY)) {
-                    counts.addAll(FrameMetadata.countsOfUnits(value));
-                } else {
-                    counts.addAll(FrameMetadata.durations(value));
-                    index = FrameMetadata.rangeIndex(value)
-                            .map(FrameMetadata.RangeIndex::name)
-                            .orElse(null);
-                }
-            }
-        } catch (IOException e) {
-            throw invalid("has damaged metadata of Arrow or pandas");
-        }
-        List<Field> fields = new ArrayList<>();
-        long nested = 0;
-        for (SchemaElement element : footer.schema.subList(1, footer.schema.size())) {
-            if (nested == 0) {
-                fields.add(new Field(
-                        element.name,
-                        counts.contains(element.name) ? "a period or duration would lose its unit" : null));
-            } else {
-                nested--;
-            }
-            nested += element.num_children;
-            if (element.precision > MAX_DECIMAL_DIGITS
-                    || (element.isSetLogicalType()
-                            && element.logicalType.isSetDECIMAL()
-                            && element.logicalType.getDECIMAL().precision > MAX_DECIMAL_DIGITS)) {
-                fields.add(new Field(fields.removeLast().name, "a decimal of over 38 digits would be rounded"));
-            }
-        }
-        return new Fields(fields, index, List.of());
     }
 
     /** The result has no row groups. */
@@ -354,7 +333,7 @@ public final class ForeignFile {
 
         @Override
         public void addKeyValueMetaData(KeyValue entry) {
-            if (entry.value != null && (ARROW_KEY.equals(entry.key) || PANDAS_KEY.equals(entry.key))) {
+            if (ForeignSchema.needs(entry.key)) {
                 footer.addToKey_value_metadata(entry);
             }
         }

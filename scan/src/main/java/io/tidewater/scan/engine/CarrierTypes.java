@@ -14,11 +14,10 @@ public final class CarrierTypes {
         if (column.sqlType().equals(ResultColumn.NUMERIC_TEXT)) {
             return "union_extract(%s, 'pg_numeric')".formatted(value);
         }
-        // JSON would lose digits in to_json.
-        boolean isNested = column.json() && !column.sqlType().equals("JSON");
-        return isHugeInteger(column)
-                ? value
-                : "CAST(%s AS %s)".formatted(isNested ? "to_json(" + value + ")" : value, column.carrier());
+        if (column.json()) {
+            return SqlType.parse(column.sqlType()).jsonOf(value);
+        }
+        return isHugeInteger(column) ? value : "CAST(%s AS %s)".formatted(value, column.carrier());
     }
 
     /** HUGEINT has DECIMAL(38,0)'s layout but a wider range, so a cast between them could fail. */

@@ -139,6 +139,20 @@ class DuckEngineTest {
     }
 
     @Test
+    void variantsAndJsonKeepTheirDigitsAtAnyDepth() {
+        String sql = """
+                SELECT v, [v], union_value(k := j), MAP {[1]: {'j': j}}
+                FROM (SELECT {'n': 1234567890.123456789}::VARIANT AS v, '[12345678901234567.89]'::JSON AS j)""";
+
+        assertThat(rows(sql, Map.of()).getFirst())
+                .containsExactly(
+                        "{\"n\":1234567890.123456789}",
+                        "[{\"n\":1234567890.123456789}]",
+                        "{\"k\":[12345678901234567.89]}",
+                        "{\"[1]\":{\"j\":[12345678901234567.89]}}");
+    }
+
+    @Test
     void castsKeepOrderAndRepeatedNames() {
         BatchStream result =
                 engine.run(EngineStatement.of("SELECT range a, [range] a FROM range(300000) ORDER BY 1 DESC"), soon());

@@ -7,10 +7,12 @@ import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.SqlType;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.objects.StoreAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,6 +34,9 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
 
     private static final Pattern NAME = Pattern.compile("part-\\p{XDigit}{16}-\\d{6,}\\.parquet");
     private static final long GROUP_BYTES = 16 << 20;
+    /** DuckDB ends a row group only by its count of rows. If they are very wide, or grow wider, the file ends instead. */
+    private static final long MAX_GROUP_BYTES = 3 * GROUP_BYTES;
+
     private static final int MIN_GROUP_ROWS = 2_048;
     private static final int MAX_GROUP_ROWS = 128 * MIN_GROUP_ROWS;
 
@@ -52,9 +57,9 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
         for (boolean isDue = next.first != null || needsFile.getAsBoolean(); isDue; isDue = next.first != null) {
             Path path = services.cache().scratchFile();
             try {
-                next.sizeBytes = 0;
+                next.beginFile();
                 EngineStatement copy = new EngineStatement(
-                        sqlFor(path, next.first), List.of(), Map.of("exported", new Input.Stream(next)), true);
+                        sqlFor(path, next.groupRows), List.of(), Map.of("exported", new Input.Stream(next)), true);
                 services.engine()
                         .materialize(services.engine().run(copy, deadline))
                         .close();
@@ -79,7 +84,7 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
         return "part-" + id + "-";
     }
 
-    private String sqlFor(Path path, @Nullable ColumnBatch sample) {
+    private String sqlFor(Path path, int groupRows) {
         String items = IntStream.range(0, columns.size())
                 .mapToObj(index -> "CAST(#%s AS %s) AS %s"
                         .formatted(
@@ -87,31 +92,62 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
                                 storedType(columns.get(index).sqlType()),
                                 Identifiers.quote(columns.get(index).name())))
                 .collect(Collectors.joining(", "));
-        long groupRows = sample == null ? 0 : GROUP_BYTES * sample.rowCount() / sample.sizeBytes();
         return "COPY (SELECT %s FROM exported) TO '%s' (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, ROW_GROUP_SIZE %s)"
-                .formatted(
-                        items,
-                        path.toString().replace("'", "''"),
-                        Math.clamp(groupRows, MIN_GROUP_ROWS, MAX_GROUP_ROWS));
+                .formatted(items, path.toString().replace("'", "''"), groupRows);
+    }
+
+    /**
+     * Encloses the query whose rows {@link #write} takes. Nested values travel as JSON, which would lose the digits and the nulls of any JSON
+     * within, so that travels as strings.
+     */
+    public String enclose(String sql) {
+        List<String> items = new ArrayList<>();
+        boolean isNeeded = false;
+        for (ResultColumn column : columns) {
+            SqlType type = SqlType.parse(column.sqlType());
+            String value = "#" + (items.size() + 1);
+            if (type.kind() != SqlType.Kind.LEAF && type.hasLeaf("JSON"::equals)) {
+                SqlType asText = type.withLeaves(leaf -> leaf.equals("JSON") ? "VARCHAR" : leaf);
+                value = "CAST(%s AS %s)".formatted(value, asText);
+                isNeeded = true;
+            }
+            items.add(value + " AS c" + items.size());
+        }
+        return isNeeded ? "SELECT %s FROM (%s\n)".formatted(String.join(", ", items), sql) : sql;
     }
 
     /** DuckDB would write a HUGEINT as a DOUBLE, and an INTERVAL in whole milliseconds. */
-    private static String storedType(String sqlType) {
-        return sqlType.replaceAll("\\bU?HUGEINT\\b", "DECIMAL(38,0)").replaceAll("\\b(INTERVAL|BIGNUM)\\b", "VARCHAR");
+    private static SqlType storedType(String sqlType) {
+        return SqlType.parse(sqlType).withLeaves(leaf -> switch (leaf) {
+            case "HUGEINT", "UHUGEINT" -> "DECIMAL(38,0)";
+            case "INTERVAL", "BIGNUM" -> "VARCHAR";
+            default -> leaf;
+        });
     }
 
-    /** Ends once a file is full, and goes on when its size is reset. */
+    /** Ends once a file is full, and goes on with the next. */
     private static final class FileRows implements BatchStream {
         private final BatchStream rows;
         private final List<ResultColumn> columns;
         private @Nullable ColumnBatch first;
         private long sizeBytes;
         private long count;
+        private int groupRows;
+        private long heldRows;
+        private long heldBytes;
 
         FileRows(BatchStream rows) {
             this.rows = rows;
             first = rows.next();
             columns = rows.columns();
+        }
+
+        void beginFile() {
+            long fitting = first == null ? 0 : GROUP_BYTES * first.rowCount() / first.sizeBytes();
+            groupRows = Math.clamp(fitting, MIN_GROUP_ROWS, MAX_GROUP_ROWS);
+            sizeBytes = 0;
+            heldRows = 0;
+            heldBytes = 0;
         }
 
         @Override
@@ -121,10 +157,16 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
 
         @Override
         public @Nullable ColumnBatch next() {
-            ColumnBatch batch = sizeBytes < FILE_BYTES ? first : null;
+            ColumnBatch batch = sizeBytes < FILE_BYTES && heldBytes < MAX_GROUP_BYTES ? first : null;
             if (batch != null) {
                 sizeBytes += batch.sizeBytes();
                 count += batch.rowCount();
+                heldRows += batch.rowCount();
+                heldBytes += batch.sizeBytes();
+                if (heldRows >= groupRows) {
+                    heldRows = 0;
+                    heldBytes = 0;
+                }
                 first = rows.next();
             }
             return batch;

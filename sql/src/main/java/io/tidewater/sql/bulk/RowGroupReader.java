@@ -1,6 +1,7 @@
 package io.tidewater.sql.bulk;
 
 import io.tidewater.columns.parquet.ForeignFile;
+import io.tidewater.columns.parquet.OldCalendar;
 import io.tidewater.columns.parquet.RawTimes;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -8,6 +9,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,17 +42,21 @@ final class RowGroupReader {
     private static final Pattern ROW_IN_BATCH = Pattern.compile("(?s)Row (\\d+)(, column .*)");
     private static final long NO_LIMIT_MILLIS = Integer.MAX_VALUE;
 
-    private static final String HAS_NANOSECONDS =
-            "the time has nanoseconds. The option CUT_NANOSECONDS, or --cut-nanoseconds, cuts times to the microsecond";
-
     /**
      * A table's column, and where its values come from.
      *
      * @param rawTimes each gives a BLOB with a row's INT96 times, which must have no nanoseconds
+     * @param isRecent false where the old calendar has shifted a value. Null if the file's writer did not use that
      */
-    private record Source(Column column, String type, ValueCast cast, List<String> rawTimes) {
+    private record Source(
+            Column column,
+            String type,
+            ValueCast cast,
+            List<String> rawTimes,
+            @Nullable String isRecent) {
         Stream<String> checks() {
-            return Stream.concat(rawTimes.stream(), Stream.ofNullable(cast.isKept()));
+            return Stream.concat(
+                    rawTimes.stream(), Stream.of(isRecent, cast.isKept()).filter(Objects::nonNull));
         }
     }
 
@@ -137,15 +144,17 @@ final class RowGroupReader {
             List<@Nullable String> inFolders =
                     options.reads(column.name()) ? piece.file().folderValuesOf(column.name()) : List.of();
             if (place != null) {
-                String fault = fields.stored().get(place).fault();
-                if (fault != null) {
-                    throw invalid("in column %s, %s. Write it as another type, or leave it out with SKIP or --skip"
-                            .formatted(column.name(), fault));
-                }
-                sources.add(sourceOf("c" + place, types.get(place).sqlType(), column, rawTimesOf(place)));
+                ForeignFile.Field field = fields.stored().get(place);
+                refuseFor(column, field.fault());
+                String value = "c" + place;
+                String type = types.get(place).sqlType();
+                String isRecent = field.hasOldCalendar() ? ValueCast.isInBothCalendars(value, type) : null;
+                sources.add(new Source(column, type, castOf(value, type, column), rawTimesOf(place), isRecent));
             } else if (!inFolders.isEmpty()) {
+                refuseFor(column, fields.folderFaults().get(Identifiers.fold(column.name())));
                 folderValues.add(inFolders.getLast());
-                sources.add(sourceOf("CAST($%s AS TEXT)".formatted(folderValues.size()), "VARCHAR", column, List.of()));
+                ValueCast cast = castOf("CAST($%s AS TEXT)".formatted(folderValues.size()), "VARCHAR", column);
+                sources.add(new Source(column, "VARCHAR", cast, List.of(), null));
             } else if (options.reads(column.name())
                     && fields.lostIndex() != null
                     && Identifiers.same(fields.lostIndex(), column.name())) {
@@ -166,8 +175,14 @@ final class RowGroupReader {
         return sources;
     }
 
-    private Source sourceOf(String value, String type, Column column, List<String> rawTimes) {
-        return new Source(column, type, ValueCast.of(value, type, column, options.cutsNanoseconds()), rawTimes);
+    private void refuseFor(Column column, @Nullable String fault) {
+        if (fault != null) {
+            throw invalid("in column %s, %s, or leave it out with SKIP or --skip".formatted(column.name(), fault));
+        }
+    }
+
+    private ValueCast castOf(String value, String type, Column column) {
+        return ValueCast.of(value, type, column, options.cutsNanoseconds());
     }
 
     private List<String> rawTimesOf(int place) {
@@ -200,28 +215,55 @@ final class RowGroupReader {
             for (int left = source.rawTimes.size(); left > 0; left--) {
                 requireMicroseconds(batch.column(flags++), source, rowsBefore);
             }
-            if (source.cast.isKept() != null) {
-                requireKept(batch.column(flags++), source, rowsBefore);
+            if (source.isRecent != null) {
+                requireAll(batch.column(flags++), source, rowsBefore, OldCalendar.FAULT);
             }
-            rows.column(index).addRows(batch.column(index).as(source.column.type()), 0, batch.rowCount());
+            if (source.cast.isKept() != null) {
+                requireAll(batch.column(flags++), source, rowsBefore, whyNotKept(source));
+            }
+            if (source.cast.isSpelled()) {
+                addSpelled(batch.column(index), rowsBefore, rows.column(index));
+            } else {
+                rows.column(index).addRows(batch.column(index).as(source.column.type()), 0, batch.rowCount());
+            }
+        }
+    }
+
+    private void addSpelled(ColumnVector strings, long rowsBefore, ColumnBuilder column) {
+        for (int row = 0; row < strings.rowCount(); row++) {
+            try {
+                if (strings.isNull(row)) {
+                    column.addNull();
+                } else {
+                    SpelledValues.add(column, strings.textAt(row), options.cutsNanoseconds());
+                }
+            } catch (IllegalArgumentException e) {
+                throw invalidRow(
+                        rowsBefore + row,
+                        ", column %s: %s".formatted(column.column().name(), e.getMessage()));
+            }
         }
     }
 
     private void requireMicroseconds(ColumnVector times, Source source, long rowsBefore) {
         for (int row = 0; row < times.rowCount(); row++) {
             if (!times.isNull(row) && RawTimes.haveNanoseconds(times.sliceAt(row))) {
-                throw invalidRow(rowsBefore + row, ", column %s: %s".formatted(source.column.name(), HAS_NANOSECONDS));
+                throw invalidRow(
+                        rowsBefore + row,
+                        ", column %s: %s".formatted(source.column.name(), SpelledValues.HAS_NANOSECONDS));
             }
         }
     }
 
-    private void requireKept(ColumnVector isKept, Source source, long rowsBefore) {
-        for (int row = 0; row < isKept.rowCount(); row++) {
-            if (!isKept.booleanAt(row)) {
-                String cause =
-                        source.type.endsWith("_NS") && source.column.type().kind() != ColumnType.Kind.DATE
-                                ? HAS_NANOSECONDS
-                                : "the file's %s has no equal in %s".formatted(source.type, source.column.sqlType());
+    private static String whyNotKept(Source source) {
+        return source.type.endsWith("_NS") && source.column.type().kind() != ColumnType.Kind.DATE
+                ? SpelledValues.HAS_NANOSECONDS
+                : "the file's %s has no equal in %s".formatted(source.type, source.column.sqlType());
+    }
+
+    private void requireAll(ColumnVector flags, Source source, long rowsBefore, String cause) {
+        for (int row = 0; row < flags.rowCount(); row++) {
+            if (!flags.booleanAt(row)) {
                 throw invalidRow(rowsBefore + row, ", column %s: %s".formatted(source.column.name(), cause));
             }
         }

@@ -1,10 +1,10 @@
 package io.tidewater.sql.bulk;
 
+import io.tidewater.columns.parquet.OldCalendar;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.StoredTypes;
-import java.util.UUID;
-import java.util.regex.Pattern;
+import io.tidewater.scan.engine.SqlType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param converted for a time of either kind it may have the other, since they hold the same microseconds in UTC
  * @param isKept true where the value is null or stays the same. Null if all do
+ * @param isSpelled whether it gives strings instead, which {@link SpelledValues} converts
  */
-record ValueCast(String converted, @Nullable String isKept) {
-    private static final Pattern NESTED = Pattern.compile("(?s)(STRUCT|MAP|UNION|VARIANT).*|.*]");
+record ValueCast(String converted, @Nullable String isKept, boolean isSpelled) {
+    private ValueCast(String converted, @Nullable String isKept) {
+        this(converted, isKept, false);
+    }
 
     /** @param from the type as DuckDB names it */
     static ValueCast of(String value, String from, Column to, boolean cutsNanoseconds) {
         ColumnType type = to.type();
         boolean isText = from.matches("VARCHAR|TEXT|JSON");
+        SqlType shape = SqlType.parse(from);
+        boolean isNested = shape.kind() != SqlType.Kind.LEAF || from.equals("VARIANT");
         boolean isTime = type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ);
         if (StoredTypes.named(from).filter(type::equals).isPresent()
                 && from.matches("(?!TIMESTAMP_).*")
@@ -27,9 +32,11 @@ record ValueCast(String converted, @Nullable String isKept) {
             return new ValueCast(value, null);
         }
         if (type.equals(ColumnType.TEXT)) {
+            // JSON's text stays as it is. Any other value is spelled as JSON if it is nested, or its column is of JSON.
+            boolean asJson = isNested || (to.syntax() != null && !isText);
             return from.equals("BLOB")
                     ? checked(value, "TRY(decode(%s))".formatted(value), "true")
-                    : new ValueCast(asText(value, from, to), null);
+                    : new ValueCast(asJson ? shape.jsonOf(value) : value + "::TEXT", null);
         }
         if (isTime && from.matches("TIMESTAMP(TZ| WITH TIME ZONE)?")) {
             return new ValueCast(value, null);
@@ -43,9 +50,11 @@ record ValueCast(String converted, @Nullable String isKept) {
                     cutsNanoseconds ? "true" : rest + " = 0");
         }
         if (isText) {
-            return ofText(value, type, isTime, cutsNanoseconds);
+            return type.equals(ColumnType.BLOB)
+                    ? new ValueCast("encode(%s::TEXT)".formatted(value), null)
+                    : new ValueCast(value + "::TEXT", null, true);
         }
-        if (NESTED.matcher(from).matches() || type.equals(ColumnType.BLOB)) {
+        if (isNested || type.equals(ColumnType.BLOB)) {
             return checked(value, "NULL::" + type, "false");
         }
         boolean isFloat = from.matches("FLOAT|DOUBLE");
@@ -61,38 +70,17 @@ record ValueCast(String converted, @Nullable String isKept) {
         return checked(value, converted, same);
     }
 
-    /** JSON's text stays as it is. Any other value is spelled as JSON if it is nested, or its column is of JSON. */
-    private static String asText(String value, String from, Column to) {
-        boolean spells = NESTED.matcher(from).matches() || (to.syntax() != null && !from.matches("VARCHAR|TEXT|JSON"));
-        return (spells ? "to_json(" + value + ")" : value) + "::TEXT";
-    }
-
-    /** Text has many spellings of one value, so it is also read as the widest type of its kind. */
-    private static ValueCast ofText(String value, ColumnType type, boolean isTime, boolean cutsNanoseconds) {
-        if (type.equals(ColumnType.BLOB)) {
-            return new ValueCast("encode(%s::TEXT)".formatted(value), null);
-        }
-        String text = value + "::TEXT";
-        // DuckDB would take 25/12/26 for a day of the year 25.
-        String hasYear = "regexp_matches(%s, '^\\s*\\d{4}\\D')".formatted(text);
-        String converted = cast(text, isTime ? "TIMESTAMPTZ" : type.toString());
-        return checked(
-                value,
-                converted,
-                switch (type.kind()) {
-                    case INTEGER, BIGINT -> "regexp_full_match(%s, '\\s*[-+]?\\d+(\\.0*)?\\s*')".formatted(text);
-                    case DECIMAL ->
-                        "regexp_full_match(%s, '\\s*[-+]?\\d*(\\.\\d{0,%s}0*)?\\s*')".formatted(text, type.scale());
-                    case DATE -> "%s AND %s::TIMESTAMPTZ = %s".formatted(hasYear, converted, cast(text, "TIMESTAMPTZ"));
-                    case TIMESTAMP, TIMESTAMPTZ ->
-                        cutsNanoseconds
-                                ? hasYear
-                                : "%s AND NOT regexp_matches(%s, '\\.\\d{6}0*[1-9]')".formatted(hasYear, text);
-                    case REAL, DOUBLE ->
-                        "CASE WHEN regexp_full_match(%s, '\\s*[-+]?\\d+\\s*') THEN %s = %s ELSE isfinite(%s) OR NOT regexp_matches(%1$s, '\\d') END"
-                                .formatted(text, cast(converted, "HUGEINT"), cast(text, "HUGEINT"), converted);
-                    case BOOLEAN, UUID, TEXT, BLOB -> "true";
-                });
+    /** The SQL for whether a value has no date or time that the {@link OldCalendar} has shifted. */
+    static String isInBothCalendars(String value, String type) {
+        return "NOT "
+                + SqlType.parse(type)
+                        .anyLeaf(
+                                value,
+                                leaf -> leaf.equals("DATE")
+                                        ? "%%s < DATE '%s'".formatted(OldCalendar.FIRST_SURE_DATE)
+                                        : leaf.startsWith("TIMESTAMP")
+                                                ? "%%s < TIMESTAMP '%s'".formatted(OldCalendar.FIRST_SURE_INSTANT)
+                                                : "false");
     }
 
     private static ValueCast checked(String value, String converted, String same) {

@@ -118,7 +118,7 @@ final class Copies implements AutoCloseable {
         AtomicLong ownFiles = new AtomicLong();
         Runnable writing = () -> {
             query.addRows(export.write(
-                    select.startWithin(sql -> sql, parts),
+                    select.startWithin(export::enclose, parts),
                     () -> parts.count() + ownFiles.getAndIncrement(),
                     () -> parts.count() == 0,
                     services,
