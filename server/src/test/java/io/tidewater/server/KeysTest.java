@@ -327,6 +327,28 @@ class KeysTest {
     }
 
     @Test
+    void anEditAndItsPartsAreShownOnlyToThoseWhoMayReadAllItsTables() {
+        createTables("usage", "accounts");
+        sql(ADMIN, "INSERT INTO accounts VALUES (1)").ok();
+        sql(ADMIN, "INSERT INTO usage VALUES (1)").ok();
+        String failing = "SELECT ('secret' || id)::INT FROM accounts";
+        List.of(
+                        "INSERT INTO usage (id) REPLACE WHERE id IN (%s) VALUES (1)".formatted(failing),
+                        "INSERT INTO usage (id) REPLACE WHERE id = 1 " + failing,
+                        "INSERT INTO usage (id) REPLACE WHERE id = 1 SELECT 'secret' FROM absent",
+                        "CREATE TABLE secret WITH (key = absent) AS FROM accounts")
+                .forEach(statement -> assertThat(sql(ADMIN, statement).status()).isBetween(400, 404));
+        sql(ADMIN, "ERASE FROM usage WHERE id IN (SELECT id + 5 FROM accounts)").ok();
+
+        String listing = "SELECT sql, error FROM system.queries";
+        for (String table : List.of("usage", "accounts")) {
+            assertThat(sql(key(table + "_reader", "read", table), listing).ok().toString())
+                    .doesNotContain("secret", "ERASE");
+        }
+        assertThat(sql(ADMIN, listing).ok().toString()).contains("secret1");
+    }
+
+    @Test
     void onlyATablesAdminBringsItBackAndEachStatementShowsWhoseItIs() {
         createTables("audited");
         String owner = key("olga", "admin", "audited");

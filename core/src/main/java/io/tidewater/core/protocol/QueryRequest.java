@@ -120,6 +120,20 @@ public record QueryRequest(
         return Checksums.crc32c(bytes.nioBuffer());
     }
 
+    /** Likewise, and of the cuts that it was told to read between. Without any, it is the {@link #checksum}. */
+    public int checksumWithCuts() {
+        ByteBuf bytes = Unpooled.buffer();
+        RequestCodec.writeStatement(this, bytes);
+        if (!at.isEmpty() || !since.isEmpty()) {
+            for (List<Token> tokens : List.of(at, since)) {
+                bytes.writeInt(tokens.size());
+                tokens.forEach(token -> bytes.writeInt(token.bytes().length).writeBytes(token.bytes()));
+            }
+            bytes.writeBoolean(changes);
+        }
+        return Checksums.crc32c(bytes.nioBuffer());
+    }
+
     /** The same with what is left of its time, for a request that began at this reading of the monotonic clock. */
     public QueryRequest begunAt(long nanos) {
         long leftMillis = timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);

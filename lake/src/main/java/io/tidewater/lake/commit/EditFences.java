@@ -24,11 +24,10 @@ public final class EditFences {
         if (table.erasures().latest() > proposed.edit().schemaVersion()) {
             return false;
         }
-        // With a primary key, both must take all of a key's rows so far, and none may come back in a new form.
+        // No row that either of them takes may come back in a new form.
         boolean meetsFloor = table.floorIsDue() || table.floorCount() != proposed.floorCount();
-        return table.primaryKey() == null
-                || (table.erasures().holds() == null
-                        && !(meetsFloor && haveRowsBefore(proposed.files(), table, floorMicros)));
+        return table.erasures().holds() == null
+                && !(meetsFloor && haveRowsBefore(proposed.files(), table, floorMicros));
     }
 
     public static boolean haveRowsBefore(List<TableEdits.AddedFile> files, TableDefinition table, long micros) {

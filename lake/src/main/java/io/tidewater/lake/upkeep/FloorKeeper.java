@@ -70,6 +70,13 @@ final class FloorKeeper implements AutoCloseable {
                 if (root.table().primaryKey() != null && !prepareWithKey(step, root.table(), deadline)) {
                     return RETRY_MILLIS;
                 }
+                if (step == FloorStep.ENFORCE
+                        && root.table().primaryKey() == null
+                        && root.table().isEdited()) {
+                    // An edit from before the floor was due must not show its copies only after a read has shown the
+                    // rows as gone.
+                    var _ = deadline.await(duty.cuts().copy()).editCommits().settle(duty.tableId(), deadline);
+                }
                 deadline.await(duty.cluster().alterTable(step.appliedTo(placement.definition()), deadline));
             }
         }

@@ -45,17 +45,21 @@ class EditFencesTest {
     }
 
     @Test
-    void anOldRowOfAKeyWaitsForADueFloorAndReadsAgainAfterIt() {
+    void anOldRowWaitsForADueFloorAndReadsAgainAfterIt() {
         assertThat(admits(KEYED, FLOOR - 1)).isTrue();
         assertThat(admits(KEYED.withFloors(0, true), FLOOR - 1)).isFalse();
         assertThat(admits(KEYED.withFloors(2, false), FLOOR - 1)).isFalse();
         assertThat(admits(KEYED.withFloors(1, true), FLOOR)).isTrue();
-        assertThat(admits(PLAIN.withFloors(0, true), FLOOR - 1)).isTrue();
+        assertThat(admits(PLAIN.withFloors(0, true), FLOOR - 1)).isFalse();
+        assertThat(admits(PLAIN.withFloors(1, false), FLOOR - 1)).isFalse();
+        assertThat(admits(PLAIN.withFloors(1, true), FLOOR)).isTrue();
     }
 
     @Test
     void noRowPassesAnErase() {
         assertThat(admits(KEYED.withErasures(Erasures.NONE.withHolds(List.of(new Erasures.Hold(1, 1)))), FLOOR))
+                .isFalse();
+        assertThat(admits(PLAIN.withErasures(Erasures.NONE.withHolds(List.of(new Erasures.Hold(1, 1)))), FLOOR))
                 .isFalse();
         Erasures later =
                 new Erasures(List.of(), 2, 2, 2, List.of(), 0, List.of(), List.of(), Erasures.NONE.fence(), null);

@@ -168,35 +168,35 @@ public final class SqlEndpoint {
 
     private static void answer(Exchange exchange, SqlResult result, RowFormat format) throws IOException {
         if (result.isOfEdit()) {
-            String token = result.head().cut().toString();
-            Json.send(
-                    exchange,
-                    200,
-                    Json.object()
-                            .put("command", result.command())
-                            .put("level", Level.DURABLE.label())
-                            .put("rows", result.readChangedRows())
-                            .put("token", token)
-                            .put("cut", token));
+            SqlResult.Change change = result.readChange();
+            ObjectNode ack = Json.object()
+                    .put("command", result.command())
+                    .put("level", Level.DURABLE.label())
+                    .put("rows", change.rows())
+                    .put("token", change.token().toString());
+            Json.send(exchange, 200, withCut(ack, result.head()));
             return;
         }
         WriteAck write = result.head().write();
         if (write != null) {
-            ObjectNode ack = Json.ack(write);
-            if (!result.head().cut().cuts().isEmpty()) {
-                StringWriter behind = new StringWriter();
-                try (JsonGenerator json = new JsonFactory().createGenerator(behind)) {
-                    JsonResult.writeLaggards(json, result.head().behind());
-                }
-                ack.put("cut", result.head().cut().toString()).putRawValue("behind", new RawValue(behind.toString()));
-            }
-            Json.send(exchange, 200, ack);
+            Json.send(exchange, 200, withCut(Json.ack(write), result.head()));
             return;
         }
         countBehind(exchange, result.head());
         Exchange.Answer answer = exchange.stream(format.contentType());
         format.write(result, answer);
         answer.end();
+    }
+
+    private static ObjectNode withCut(ObjectNode ack, QueryPage.Head head) throws IOException {
+        if (head.cut().cuts().isEmpty()) {
+            return ack;
+        }
+        StringWriter behind = new StringWriter();
+        try (JsonGenerator json = new JsonFactory().createGenerator(behind)) {
+            JsonResult.writeLaggards(json, head.behind());
+        }
+        return ack.put("cut", head.cut().toString()).putRawValue("behind", new RawValue(behind.toString()));
     }
 
     /** CSV has no place for them in its body. */

@@ -1,5 +1,6 @@
 package io.tidewater.spi.sql;
 
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import java.util.Objects;
@@ -13,14 +14,23 @@ public interface SqlResult extends AutoCloseable {
     /** What kind of statement it is, as PostgreSQL would tag it: SELECT, INSERT, CREATE TABLE and so on. */
     String command();
 
-    /** Whether it is the one row of a DELETE, an ERASE or another edit: a count, and the token that is also its cut. */
+    /** Whether it is the one row of a DELETE, an ERASE or another edit: a count, and a token. */
     default boolean isOfEdit() {
         return Set.of("DELETE", "ERASE", "INSERT", "UPDATE", "CREATE TABLE AS", "COPY")
                         .contains(command())
                 && !head().columns().isEmpty();
     }
 
-    /** For a DELETE, whose one row has that count and then its token. */
+    /** What an edit has done. */
+    record Change(long rows, Token token) {}
+
+    /** For a result that {@link #isOfEdit}. */
+    default Change readChange() {
+        ColumnBatch row = Objects.requireNonNull(next());
+        return new Change(row.column(0).longAt(0), Token.parse(row.column(1).textAt(0)));
+    }
+
+    /** For a COPY, whose one row begins with that count. */
     default long readChangedRows() {
         return Objects.requireNonNull(next()).column(0).longAt(0);
     }

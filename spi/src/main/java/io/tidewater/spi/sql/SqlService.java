@@ -9,6 +9,7 @@ import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -32,8 +33,8 @@ public interface SqlService {
 
     /** The DELETEs of one transaction, which commit as one edit. One thread uses it, and closes it. */
     interface HeldEdits extends AutoCloseable {
-        /** Finds a statement's rows, at the request's {@code at} cut if it has one, and gives its count. */
-        long add(QueryRequest statement, Access access, CompletableFuture<?> cancel);
+        /** Finds a statement's rows, at the request's {@code at} cut if it has one, and gives its count. Empty if the table had other columns then. */
+        OptionalLong add(QueryRequest statement, Access access, CompletableFuture<?> cancel);
 
         /** Null until one has found a row. */
         @Nullable
@@ -44,7 +45,7 @@ public interface SqlService {
 
         void keepFirst(int count);
 
-        /** Empty, and without effect, if another statement has meanwhile changed one of the rows, or the table's name. */
+        /** Empty, and without effect, if another statement has meanwhile changed rows that these have read, or the table's name or columns. */
         Optional<Token> commit(Access access, Deadline deadline, CompletableFuture<?> cancel);
 
         @Override

@@ -31,13 +31,18 @@ public final class KeyBounds {
 
     /** The batch starts with the key's columns. */
     public void add(ColumnBatch batch) {
+        add(batch, 0);
+    }
+
+    /** Unless the key's columns come first, there is no {@link #keyFilter} afterwards. */
+    public void add(ColumnBatch batch, int firstOfKey) {
         rowCount += batch.rowCount();
-        keys = rowCount > MAX_KEYS ? null : keys;
+        keys = rowCount > MAX_KEYS || firstOfKey > 0 ? null : keys;
         if (keys != null) {
             keys.add(batch);
         }
         for (int index = 0; index < columns.size(); index++) {
-            columns.get(index).add(batch.column(index));
+            columns.get(index).add(batch.column(firstOfKey + index));
         }
     }
 

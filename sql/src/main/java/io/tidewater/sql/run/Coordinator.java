@@ -76,6 +76,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final SystemTables systemTables;
     private final Selects selects;
     private final Inserts inserts;
+    private final LargeInserts largeInserts;
     private final Ddl ddl;
     private final Rewrites rewrites;
     private final TransactionEdits.Services holding;
@@ -112,6 +113,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         inserts = new Inserts(names, parser, selects, writer, node.memory());
         showCreate = new ShowCreate(names, parser, views, selects);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, engine, node.settings());
+        largeInserts = new LargeInserts(inserts, ddl);
         copies = new Copies(bulk, () -> Objects.requireNonNull(readers.splits()).nodes(), ddl.edits(), selects);
         rewrites = new Rewrites(parser, names, selects, inserts, ddl, readers, engine, node.memory());
         holding = new TransactionEdits.Services(
@@ -444,7 +446,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
             }
             case ParsedCommand.Explain explain -> explain(explain, query);
             case ParsedCommand.Insert insert ->
-                inserts.runAsEdit(insert, ddl.edits(), query)
+                largeInserts
+                        .run(insert, query)
                         .map(edit -> edited("INSERT", edit, query))
                         .orElseGet(() -> done("INSERT", inserts.run(insert, query), query));
             case ParsedCommand.Rewrite rewrite ->
@@ -506,11 +509,14 @@ public final class Coordinator implements SqlService, AutoCloseable {
         };
     }
 
+    /** Its cut is that of the tables which it has copied from, as a small INSERT's is, or else its token. */
     private static SqlResult edited(String tag, Deletes.Done done, RunningQuery query) {
         query.end(null);
+        RunningQuery.Source source = query.source();
+        Token cut = source.cut().cuts().isEmpty() ? done.token() : source.cut();
         return new FinishedResult(
                 tag,
-                new QueryPage.Head(EDIT_COLUMNS, done.token(), List.of(), null),
+                new QueryPage.Head(EDIT_COLUMNS, cut, source.behind(), null),
                 new ValuesStream(
                         EDIT_COLUMNS,
                         Stream.of(List.of(done.rows(), done.token().toString()))));

@@ -49,7 +49,9 @@ final class CreateTableAs {
             Supplier<Cuts> cuts) {}
 
     /** A running SELECT, and the table that its rows will make. */
-    private record Source(TableDefinition table, ConvertedRows rows) {}
+    private record Source(TableDefinition table, ConvertedRows rows, StatementSnapshot read) {}
+
+    private record Planned(Selects.Planned select, TableDefinition table) {}
 
     private final Services services;
     private final Cluster cluster;
@@ -104,19 +106,25 @@ final class CreateTableAs {
     }
 
     private Source open() {
+        // The readers of its sources alone must not see its text.
+        Planned found = query.listing().gather(this::plan);
+        Selects.Planned planned = found.select;
+        TableDefinition table = found.table;
+        List<Column> columns = table.schema().columns();
+        return new Source(table, spread.start(planned, columns), planned.snapshot());
+    }
+
+    private Planned plan() {
         Selects.Planned planned = services.selects.planStored(query.sql(), command.start(), query);
         TableDefinition table = StagingTables.openToEdits(
                 TableDefinitions.createFor(command.table(), planned.storedColumns(), tableId));
         if (!query.tables().isEmpty()) {
-            // The readers of its sources alone must not see its text.
             query.addTables(List.of(table));
         }
-        List<Column> columns = table.schema().columns();
-        return new Source(table, spread.start(planned, columns));
+        return new Planned(planned, table);
     }
 
     private void create() {
-        ddl.edits().watchErasures(query);
         Source source = open();
         long nowMillis = services.catalog().nowMillis().orElseGet(System::currentTimeMillis);
         long untilMillis = nowMillis + query.deadline().remainingMillis() + CLEANUP_MILLIS;
@@ -130,10 +138,12 @@ final class CreateTableAs {
                 query.holdMemory(services.pool).growTo(EditStore.RowFiles.BUFFER_BYTES);
             }
             long rows = ddl.edits().fill(staging, ddl.edits().streamed(_ -> source.rows::next, spread, query), query);
+            Token cutRead = source.read.token();
             ddl.edits().requireNoErasure(query);
             persist(() -> name(source.table()));
             if (!exists) {
                 ddl.awaitPartitions(source.table, query);
+                query.noteSource(cutRead, source.read.behind());
                 Cut filled = new Cut(
                         tableId,
                         new long[staging.partitionCount()],

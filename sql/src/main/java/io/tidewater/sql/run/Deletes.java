@@ -16,6 +16,7 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.HeapBudget;
@@ -70,8 +71,17 @@ final class Deletes {
             Function<Cut, Deletion> deletion,
             @Nullable FoundRows found) {}
 
-    /** @param at the cuts of the table and of those that its subqueries read */
-    record Begun(ParsedCommand.Delete command, TableDefinition table, DeletePlan plan, Token at, Cut cut) {}
+    /**
+     * @param at the cuts of the table and of those that its subqueries read
+     * @param scans gives those of its {@link EditReading}
+     */
+    record Begun(
+            ParsedCommand.Delete command,
+            TableDefinition table,
+            DeletePlan plan,
+            Token at,
+            Cut cut,
+            Supplier<List<List<ColumnFilter>>> scans) {}
 
     /**
      * The live rows that meet a condition as it was written.
@@ -100,6 +110,7 @@ final class Deletes {
 
     private final Selects selects;
     private final QueryLog log;
+    private final QueryReaders readers;
     private final Supplier<Cuts> cuts;
     private final Catalog catalog;
     private final Cluster cluster;
@@ -108,10 +119,15 @@ final class Deletes {
     Deletes(Selects selects, QueryLog log, QueryReaders readers, Cluster cluster) {
         this.selects = selects;
         this.log = log;
+        this.readers = readers;
         this.cuts = readers.cuts();
         this.catalog = readers.catalog();
         this.cluster = cluster;
         this.foundPositions = log.node().memory().newBudget(log.node().bytesFor(MemoryShare.FOUND_POSITIONS));
+    }
+
+    QueryReaders readers() {
+        return readers;
     }
 
     /** It lasts until the statement ends. */
@@ -261,12 +277,17 @@ final class Deletes {
             RunningQuery query) {
         Selects.Planned fresh = asPartOf(query, given, part -> selects.plan(doomed, part));
         Token at = withAllLastRows(fresh.snapshot().token());
+        if (at.cuts().stream().noneMatch(cut -> cut.tableId() == table.id())) {
+            // Its name has just passed to another table.
+            throw Edits.overtaken();
+        }
         return new Begun(
                 delete,
                 table,
                 fresh.asDelete(subqueriesAt(at, query)),
                 at,
-                fresh.snapshot().cut(table.id()));
+                fresh.snapshot().cut(table.id()),
+                () -> EditReading.scansOf(fresh, table.id()));
     }
 
     Survey survey(Begun begun, RunningQuery query) {
@@ -422,18 +443,26 @@ final class Deletes {
     /** Each part waits for its own turn, gives it back at its end, and is cancelled with the whole. */
     <T> T asPartOf(RunningQuery whole, List<Token> at, Function<RunningQuery, T> work) {
         QueryRequest request = whole.request();
-        RunningQuery part = whole.hold(
-                log.beginPart(
-                        whole,
-                        new QueryRequest(
-                                request.sql(),
-                                request.params(),
-                                request.after(),
-                                at,
-                                false,
-                                request.level(),
-                                whole.deadline().remainingMillis())),
-                running -> running.end(RunningQuery.cancelled()));
+        return asPartOf(
+                whole,
+                new QueryRequest(
+                        request.sql(),
+                        request.params(),
+                        request.after(),
+                        at,
+                        false,
+                        request.level(),
+                        whole.deadline().remainingMillis()),
+                work);
+    }
+
+    /** A part with all the whole's options, which chooses its cuts anew. */
+    <T> T asRerunOf(RunningQuery whole, Function<RunningQuery, T> work) {
+        return asPartOf(whole, whole.request().begunAt(System.nanoTime() - whole.elapsedMicros() * 1_000), work);
+    }
+
+    private <T> T asPartOf(RunningQuery whole, QueryRequest request, Function<RunningQuery, T> work) {
+        RunningQuery part = whole.hold(log.beginPart(whole, request), running -> running.end(RunningQuery.cancelled()));
         try {
             T result = work.apply(part);
             part.end(null);

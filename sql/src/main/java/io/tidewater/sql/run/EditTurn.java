@@ -183,6 +183,11 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         return written;
     }
 
+    /** The next attempt writes them anew. */
+    void discardWritten() {
+        written = null;
+    }
+
     /** That of the catalog when the turn began, after which this attempt's files are named. The statement must know its tables by now. */
     long version() {
         if (!hasNoted) {
@@ -212,6 +217,11 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     /** See {@link Edit#imported}. */
     void noteImported(byte[] files) {
         imported = storePositions(files);
+    }
+
+    /** If so, it makes an edit even without rows. */
+    boolean hasImported() {
+        return imported != null;
     }
 
     Deletion store(FoundRows rows) {

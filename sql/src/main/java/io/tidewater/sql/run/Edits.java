@@ -13,8 +13,7 @@ import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.ProducerSequence;
 import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.sql.Access;
@@ -78,10 +77,50 @@ final class Edits {
         }
     }
 
+    /**
+     * An attempt before it is judged.
+     *
+     * @param latest a fresh cut of the table, without start records
+     * @param leastTime that of its new rows, in the unit of the time column
+     * @param changesRows if not, it is only a read, which nothing can contradict
+     * @param found finishes it, once it has passed
+     */
+    record Draft(
+            EditReading read,
+            Cut latest,
+            boolean addsRows,
+            long leastTime,
+            boolean changesRows,
+            Supplier<Found> found) {
+        static Draft of(EditReading read, Cut latest, Found found) {
+            long leastTime = found.files.stream()
+                    .mapToLong(added -> added.file().bounds().stream()
+                            .filter(bounds -> bounds.fieldId() == read.table().timeFieldId())
+                            .mapToLong(
+                                    bounds -> bounds.nullCount() == added.file().rowCount()
+                                            ? Long.MAX_VALUE
+                                            : ColumnBounds.number(bounds.lower(), Long.MIN_VALUE))
+                            .findAny()
+                            .orElse(Long.MIN_VALUE))
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            boolean addsRows = !found.files.isEmpty();
+            return new Draft(read, latest, addsRows, leastTime, addsRows || found.removesRows, () -> found);
+        }
+    }
+
     /** Reads a table for an edit. */
     interface Attempt {
-        /** Empty if another edit has come since the turn's attempt began. */
-        Optional<Found> make(TableDefinition table, EditTurn turn);
+        /** Empty if it must begin again. */
+        Optional<Draft> make(TableDefinition table, EditTurn turn);
+
+        /** Hears that its draft may not commit. Unless this throws, there is another attempt. */
+        default void afterConflict(EditJudge.Conflict conflict, EditTurn turn) {
+            // Its files have erased rows, which go only once the statement has ended.
+            if (conflict.kind() == EditJudge.Conflict.Kind.ERASURE) {
+                throw conflict.toException();
+            }
+        }
     }
 
     /** Writes the rows that an attempt adds, on any nodes. That happens in its turn, since files hold positions. */
@@ -89,12 +128,15 @@ final class Edits {
         List<TableEdits.AddedFile> write(TableDefinition table, EditTurn turn);
     }
 
+    private static final int CHECKSUM_OF_CUTS_LEVEL = 8;
+
     private final Cluster cluster;
     private final Supplier<Cuts> cuts;
     private final NameResolver names;
     private final Proposals proposals;
     private final Deletes deletes;
     private final ResolveTools tools;
+    private final EditJudge judge;
 
     Edits(Cluster cluster, Supplier<Cuts> cuts, NameResolver names, Deletes deletes, ResolveTools tools) {
         this.cluster = cluster;
@@ -103,6 +145,11 @@ final class Edits {
         this.proposals = new Proposals(cluster, names);
         this.deletes = deletes;
         this.tools = tools;
+        this.judge = new EditJudge(cluster, names, deletes.readers(), tools);
+    }
+
+    EditJudge judge() {
+        return judge;
     }
 
     boolean areOn() {
@@ -117,13 +164,16 @@ final class Edits {
             }
             Deletes.Examined examined = deletes.examine(begun, query);
             Cut basis = Deletes.rowsOf(begun);
-            return Optional.of(new Found(
+            return Optional.of(Draft.of(
+                    EditReading.ofAll(table, List.of(), basis),
                     basis,
-                    examined.rows(),
-                    examined.rows() > 0,
-                    () -> List.of(removalOf(examined, basis, turn)),
-                    List.of(),
-                    () -> deletes.doneWithoutRows(begun, query)));
+                    new Found(
+                            basis,
+                            examined.rows(),
+                            examined.rows() > 0,
+                            () -> List.of(removalOf(examined, basis, turn)),
+                            List.of(),
+                            () -> deletes.doneWithoutRows(begun, query))));
         });
     }
 
@@ -137,61 +187,66 @@ final class Edits {
                 .cut();
     }
 
-    /** Adds rows, which replace those of their keys as a batch's do. */
+    /** Adds rows that come from no table. An ERASE fails the statement only if that has added rows before. */
     Deletes.Done insert(String name, @Nullable Deadline patience, RowWriting rows, RunningQuery query) {
-        return run(name, Access.Right.WRITE, EditTurn.Queues.POSITIONS_THEN_COMMITS, patience, query, (table, turn) -> {
-            EditTurn.Written written = turn.writeOnce(table, rows);
-            List<TableEdits.AddedFile> files = written.files();
-            if (!files.isEmpty() && !turn.mayCommit()) {
-                // The edits before it may need its place among the running queries.
-                query.endReading();
-                return Optional.empty();
+        return insert(
+                name,
+                patience,
+                rows,
+                table -> EditReading.ofOthers(
+                        table,
+                        List.of(query.once(
+                                TableDefinition.class,
+                                () -> cluster.state().liveTable(table.id()).definition()))),
+                query);
+    }
+
+    /**
+     * Adds rows, which replace those of their keys as a batch's do.
+     *
+     * @param reading tells what the rows that were last written for this definition rest on
+     */
+    Deletes.Done insert(
+            String name,
+            @Nullable Deadline patience,
+            RowWriting rows,
+            Function<TableDefinition, EditReading> reading,
+            RunningQuery query) {
+        Attempt attempt = new Attempt() {
+            @Override
+            public Optional<Draft> make(TableDefinition table, EditTurn turn) {
+                EditTurn.Written written = turn.writeOnce(table, rows);
+                if ((!written.files().isEmpty() || turn.hasImported()) && !turn.mayCommit()) {
+                    // The edits before it may need its place among the running queries.
+                    query.endReading();
+                    return Optional.empty();
+                }
+                Cut cut = freshCut(table.id(), query);
+                Token seen = deletes.tokenOf(cut, query);
+                Cut latest = Deletes.rowsOf(cut, seen);
+                EditReading read = reading.apply(written.table());
+                // Its rows must not outrank any that it could have read and did not.
+                Cut basis = read.cut() == null || written.files().isEmpty()
+                        ? latest
+                        : read.cut().withFloors(latest.floors());
+                return Optional.of(Draft.of(read, latest, Found.adding(basis, written.files(), seen)));
             }
-            Cut cut = freshCut(table.id(), query);
-            Token seen = deletes.tokenOf(cut, query);
-            if (!hasColumnsOf(written.table())) {
-                throw overtaken();
+
+            @Override
+            public void afterConflict(EditJudge.Conflict conflict, EditTurn turn) {
+                if (conflict.kind() != EditJudge.Conflict.Kind.ROWS) {
+                    throw conflict.toException();
+                }
+                turn.discardWritten();
             }
-            return Optional.of(Found.adding(Deletes.rowsOf(cut, seen), files, seen));
-        });
-    }
-
-    /** Whether the table still has them. */
-    boolean hasColumnsOf(TableDefinition then) {
-        return cluster.state()
-                .liveTable(then.id())
-                .definition()
-                .schema()
-                .columns()
-                .equals(then.schema().columns());
-    }
-
-    /** Call it before the statement reads. An ERASE that comes later cannot reach the rows that it has copied, so that fails it. */
-    void watchErasures(RunningQuery query) {
-        var _ = stateAtStart(query);
-    }
-
-    private ClusterState stateAtStart(RunningQuery query) {
-        return query.once(ClusterState.class, cluster::state);
+        };
+        return run(name, Access.Right.WRITE, EditTurn.Queues.POSITIONS_THEN_COMMITS, patience, query, attempt);
     }
 
     void requireNoErasure(RunningQuery query) {
-        ClusterState then = stateAtStart(query);
-        ClusterState now = cluster.state();
-        for (TableDefinition table : query.tables()) {
-            if (latestErasure(now, table) > latestErasure(then, table)) {
-                throw Problem.of(
-                                ErrorCode.UNAVAILABLE,
-                                "Rows of %s were erased while the statement ran; run it again".formatted(table.name()))
-                        .withRetryHint()
-                        .toException();
-            }
-        }
-    }
-
-    private static int latestErasure(ClusterState state, TableDefinition table) {
-        TablePlacement known = state.tables().get(table.id());
-        return known == null ? 0 : known.definition().erasures().latest();
+        judge.findErasure(query.tables()).ifPresent(erasure -> {
+            throw erasure.toException();
+        });
     }
 
     /** Gives a staging table its rows, and returns their count. Nobody else can edit it. */
@@ -245,7 +300,7 @@ final class Edits {
 
     /** Runs an ERASE between the table's edits, if one that came meanwhile would make it start again. */
     <T> T betweenEdits(TableDefinition table, RunningQuery query, Supplier<T> erase) {
-        if (table.primaryKey() == null || !table.isEdited()) {
+        if (!table.isEdited()) {
             return erase.get();
         }
         try (EditTurn turn = newTurn(table, EditTurn.Queues.COMMITS, query)) {
@@ -415,19 +470,28 @@ final class Edits {
             return earlier;
         }
         deletes.refuseIfStoreIsDown(tableId, query);
-        Found found;
+        Draft draft;
         try {
-            found = attempt.make(table, turn).orElse(null);
+            draft = attempt.make(table, turn).orElse(null);
         } catch (TidewaterException e) {
-            // The SQL that it has made from the table's columns may name one that has gone since.
-            throw e.code() == ErrorCode.INVALID_SQL && !hasColumnsOf(table) ? overtaken() : e;
+            // Its parts are planned one by one, and may name a column or a table that was altered between two of them.
+            boolean isOfNames = e.code() == ErrorCode.INVALID_SQL || e.code() == ErrorCode.INVALID_TOKEN;
+            throw isOfNames
+                            && (judge.isAnyAltered(List.of(table))
+                                    || judge.isAnyAltered(query.listing().tables()))
+                    ? overtaken()
+                    : e;
         }
-        if (found == null) {
+        if (draft == null
+                || (draft.changesRows
+                        && (draft.latest.edits() != turn.log().count()
+                                || isRefused(judge.judge(draft, turn.log(), query), attempt, turn)))) {
             return Optional.empty();
         }
+        Found found = draft.found.get();
         // Even if no row matches, since one that could still be lost may be what replaced one that does.
         deletes.awaitDurable(found.basis, query);
-        if (found.files.isEmpty() && !found.removesRows) {
+        if (found.files.isEmpty() && !found.removesRows && !turn.hasImported()) {
             return origin == null || takesSequence(tableId, origin, query)
                     ? Optional.of(found.ifNoRows.get())
                     : Optional.empty();
@@ -436,8 +500,9 @@ final class Edits {
         if (basis == null || !hasName.getAsBoolean()) {
             return Optional.empty();
         }
-        if (!found.files.isEmpty()) {
-            requireNoErasure(query);
+        // The catalog knows of no other table's ERASE, and the waits above may have been long.
+        if (draft.addsRows && isRefused(judge.findErasure(draft.read.sources()), attempt, turn)) {
+            return Optional.empty();
         }
         List<Edit> made = new ArrayList<>();
         AuditLog.run(
@@ -448,6 +513,11 @@ final class Edits {
                 .findFirst()
                 .map(edit -> new Deletes.Done(
                         edit.rows(), deletes.tokenOf(edit.cutIn(tableId).withFloors(basis.floors()), query)));
+    }
+
+    private static boolean isRefused(Optional<EditJudge.Conflict> conflict, Attempt attempt, EditTurn turn) {
+        conflict.ifPresent(found -> attempt.afterConflict(found, turn));
+        return conflict.isPresent();
     }
 
     /** False if another attempt has taken it, whose answer then counts. */
@@ -465,12 +535,33 @@ final class Edits {
 
     private Optional<Deletes.Done> earlierAnswer(TableDefinition table, Edit.Origin origin, RunningQuery query) {
         long incarnation = Objects.requireNonNull(query.request().sequence()).incarnation();
-        return switch (cuts.get().editCommits().lookUp(table, origin, incarnation, query.deadline())) {
+        return switch (lookUp(table, origin, incarnation, query)) {
             case EditCommits.Earlier.Nothing _ -> Optional.empty();
             case EditCommits.Earlier.Committed(Edit edit) -> Optional.of(doneBy(table.id(), edit, query));
-            case EditCommits.Earlier.NoRows _ ->
-                Optional.of(new Deletes.Done(0, deletes.tokenOf(freshCut(table.id(), query), query)));
+            case EditCommits.Earlier.NoRows _ -> {
+                // The first answer's cut is not kept. This one has all of it, and must be durable as that was.
+                Cut cut = freshCut(table.id(), query);
+                Token token = deletes.tokenOf(cut, query);
+                deletes.awaitDurable(Deletes.rowsOf(cut, token), query);
+                yield Optional.of(new Deletes.Done(0, token));
+            }
         };
+    }
+
+    /** Another attempt may have run at another feature level, and so with the statement's other checksum. */
+    private EditCommits.Earlier lookUp(
+            TableDefinition table, Edit.Origin origin, long incarnation, RunningQuery query) {
+        try {
+            return cuts.get().editCommits().lookUp(table, origin, incarnation, query.deadline());
+        } catch (TidewaterException e) {
+            int plain = nonZero(query.request().checksum());
+            int other = origin.checksum() == plain ? nonZero(query.request().checksumWithCuts()) : plain;
+            if (e.code() != ErrorCode.SEQUENCE_REUSED || other == origin.checksum()) {
+                throw e;
+            }
+            Edit.Origin former = new Edit.Origin(origin.producer(), origin.sequence(), origin.generation(), other);
+            return cuts.get().editCommits().lookUp(table, former, incarnation, query.deadline());
+        }
     }
 
     private Deletes.Done doneBy(long tableId, Edit edit, RunningQuery query) {
@@ -505,16 +596,22 @@ final class Edits {
         return lacksDelete ? null : basis.withSchemaVersion(Math.max(basis.schemaVersion(), table.editedFrom()));
     }
 
-    private static Edit.@Nullable Origin originOf(RunningQuery query) {
+    private Edit.@Nullable Origin originOf(RunningQuery query) {
         ProducerSequence given = query.request().sequence();
         if (given == null) {
             return null;
         }
-        int checksum = query.request().checksum();
+        int checksum = cluster.featureLevel() >= CHECKSUM_OF_CUTS_LEVEL
+                ? query.request().checksumWithCuts()
+                : query.request().checksum();
         return new Edit.Origin(
                 ProducerNames.of(query.access().principal(), given.producer()),
                 given.sequence(),
                 given.generation(),
-                checksum == 0 ? 1 : checksum);
+                nonZero(checksum));
+    }
+
+    private static int nonZero(int checksum) {
+        return checksum == 0 ? 1 : checksum;
     }
 }

@@ -101,7 +101,7 @@ final class Erases {
                 new Deletes.Done(found.rows.count(), deletes.tokenOf(found.next, query)));
         return deletes.storesPositions()
                         && found.rows.count() > 0
-                        && (HeldKeys.canLoseToEarlierRows(table) || (table.primaryKey() != null && table.isEdited()))
+                        && (HeldKeys.canLoseToEarlierRows(table) || table.isEdited())
                 ? holdingKeys(prepared, found.closed, new LateLosers(table, found.stored), found.begun, query)
                 : prepared;
     }

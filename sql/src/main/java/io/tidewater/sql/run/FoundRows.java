@@ -21,6 +21,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class FoundRows {
 
     private final TableDefinition table;
     private final @Nullable Removal removal;
+    private final boolean hasTimeColumn;
     private final long maxBytes;
     private final LongConsumer memory;
     private final LongSummaryStatistics[] byPartition;
@@ -61,12 +63,13 @@ final class FoundRows {
         this.memory = memory;
         this.table = table;
         this.removal = Removal.of(table.timeColumn().orElse(null), floors);
+        this.hasTimeColumn = table.timeColumn().isPresent();
         this.maxBytes = maxBytes;
         this.byPartition = new LongSummaryStatistics[table.partitionCount() + 1];
         Arrays.setAll(byPartition, _ -> new LongSummaryStatistics());
     }
 
-    /** Those of the batches that it takes. */
+    /** Those with which the batches that it takes begin. */
     static List<Column> columnsOf(TableDefinition table) {
         return Stream.concat(Stream.of(Column.PARTITION, Column.POSITION), table.timeColumn().stream())
                 .toList();
@@ -95,7 +98,7 @@ final class FoundRows {
             if (positions != null) {
                 positions.add(partition, position);
             }
-            if (batch.columnCount() > 2 && !batch.column(2).isNull(row)) {
+            if (hasTimeColumn && batch.columnCount() > 2 && !batch.column(2).isNull(row)) {
                 long time = timeAt(batch.column(2), row);
                 if (removal != null && removal.floors().removes(partition, position, time)) {
                     continue;
@@ -115,6 +118,13 @@ final class FoundRows {
             // In the end they are there twice: as they were gathered, and as they are stored.
             memory.accept(positions == null ? 0 : 2 * bytes);
         }
+    }
+
+    /** @param batch it starts with the partition and the position */
+    static boolean hasAny(PositionSet.Builder rows, ColumnBatch batch) {
+        return IntStream.range(0, batch.rowCount())
+                .anyMatch(row -> rows.contains(
+                        batch.column(0).intAt(row), batch.column(1).longAt(row)));
     }
 
     static long timeAt(ColumnVector times, int row) {

@@ -15,6 +15,7 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
@@ -54,13 +55,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs INSERT as one batch, or as an edit if it outgrows that or has a producer. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
+ * Reads an INSERT's rows, and writes them as one batch unless {@link LargeInserts} does. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
  * and whether it was NULL to begin with. That tells a bad value's row and column, which DuckDB's own error would not.
  */
 final class Inserts {
     /**
      * What to write, and the cut at which it was read.
      *
+     * @param scans as in an {@link EditReading}
      * @param rest those that follow the batch, if there are any
      */
     record Rows(
@@ -68,6 +70,7 @@ final class Inserts {
             ColumnBatch batch,
             Token cut,
             List<Laggard> behind,
+            List<List<ColumnFilter>> scans,
             @Nullable ConvertedRows rest) {
         /** Gives each batch once, and then null. */
         Supplier<@Nullable ColumnBatch> batches() {
@@ -87,9 +90,6 @@ final class Inserts {
         }
     }
 
-    /** An INSERT whose rows are on their way holds a place among the running queries, which the edit before it may need. */
-    private static final long TURN_PATIENCE_MILLIS = 5_000;
-
     private final NameResolver names;
     private final Parser parser;
     private final Selects selects;
@@ -104,48 +104,15 @@ final class Inserts {
         this.writer = writer;
     }
 
-    /** Empty if it fits one batch, and is left to {@link #run}. */
-    Optional<Deletes.Done> runAsEdit(ParsedCommand.Insert insert, Edits edits, RunningQuery query) {
-        edits.watchErasures(query);
-        SpreadWrite spread = spreadOf(query);
-        if (query.request().sequence() != null) {
-            return Optional.of(edits.insert(
-                    insert.table(),
-                    null,
-                    edits.streamed(table -> batchesFor(table, read(insert, query)), spread, query),
-                    query));
-        }
-        Rows rows = query.once(Rows.class, () -> read(insert, query));
-        if (rows.rest == null) {
-            return Optional.empty();
-        }
-        if (!edits.areOn()) {
-            throw tooLarge("below feature level 7");
-        }
-        return Optional.of(edits.insert(
-                insert.table(),
-                Deadline.afterMillis(TURN_PATIENCE_MILLIS),
-                edits.streamed(table -> batchesFor(table, rows), spread, query),
-                query));
-    }
-
     /** Rows that may be one batch must all come here. */
-    private static SpreadWrite spreadOf(RunningQuery query) {
+    static SpreadWrite spreadOf(RunningQuery query) {
         return query.once(
                 SpreadWrite.class,
                 () -> new SpreadWrite(
                         query.request().sequence() == null ? ColumnBatch.MAX_WRITE_BYTES : SpreadWrite.ONE_FILE_BYTES));
     }
 
-    private static Supplier<@Nullable ColumnBatch> batchesFor(TableDefinition table, Rows rows) {
-        if (table.id() != rows.table.id()
-                || !table.schema().columns().equals(rows.table.schema().columns())) {
-            throw Edits.overtaken();
-        }
-        return rows.batches();
-    }
-
-    private static TidewaterException tooLarge(String where) {
+    static TidewaterException tooLarge(String where) {
         return Problem.of(
                         ErrorCode.TOO_LARGE,
                         "An INSERT %s is one atomic batch of at most %s MiB; insert the rows in parts"
@@ -171,7 +138,7 @@ final class Inserts {
         return rows;
     }
 
-    private Rows read(ParsedCommand.Insert insert, RunningQuery query) {
+    Rows read(ParsedCommand.Insert insert, RunningQuery query) {
         try {
             TableDefinition table = target(insert, query.access(), query.deadline());
             List<Column> columns = columns(insert, table);
@@ -184,7 +151,7 @@ final class Inserts {
                                     query.request().params()))
                     .map(batch -> {
                         query.addTables(List.of(table));
-                        return new Rows(table, batch, Token.of(List.of()), List.of(), null);
+                        return new Rows(table, batch, Token.of(List.of()), List.of(), List.of(), null);
                     })
                     .orElseGet(() -> compute(insert, table, columns, query, memory));
             if (rows.rest == null) {
@@ -270,11 +237,17 @@ final class Inserts {
         if (!source.isValues) {
             requireSameLayout(insert, written, table, planned.snapshot().token(), query.deadline());
         }
+        List<List<ColumnFilter>> scans = EditReading.scansOf(planned, table.id());
         ConvertedRows rows = source.start(spreadOf(query));
         ColumnBatch first =
                 spreadOf(query).partsWrite(query) ? new BatchBuilder(columns).build() : rows.firstBatch(memory);
         return new Rows(
-                table, first, planned.snapshot().token(), planned.snapshot().behind(), rows.hasMore() ? rows : null);
+                table,
+                first,
+                planned.snapshot().token(),
+                planned.snapshot().behind(),
+                scans,
+                rows.hasMore() ? rows : null);
     }
 
     /** @param parameterCount the statement's, if the query is only a part of it */

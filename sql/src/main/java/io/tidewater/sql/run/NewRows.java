@@ -158,20 +158,32 @@ final class NewRows {
 
     void requireOneOfEachKey() {
         if (!key.isEmpty() && count > 1) {
-            refuseAny(
-                    "SELECT %s FROM %s GROUP BY %s HAVING count(*) > 1".formatted(keyAsText(), NEW, namesOf(key)),
-                    Map.of(NEW, input(key)),
-                    "The statement gives more than one row for the primary key (%s)");
+            findAny(
+                            "SELECT %s FROM %s GROUP BY %s HAVING count(*) > 1"
+                                    .formatted(keyAsText(), NEW, namesOf(key)),
+                            Map.of(NEW, input(key)))
+                    .ifPresent(twice -> {
+                        throw refusal(
+                                "The statement gives more than one row for the primary key (%s)".formatted(twice));
+                    });
         }
     }
 
-    /** Each must outrank the stored rows of its key, and not be hidden with a deleted one. Without a version column, all do. */
     void requireWinners(Cut cut) {
+        findLoser(cut).ifPresent(loser -> {
+            throw refusal(
+                    "The new row of the primary key (%s) would lose to a stored one, which has a higher version or was deleted at the same; give it a higher version"
+                            .formatted(loser));
+        });
+    }
+
+    /** Each must outrank the stored rows of its key, and not be hidden with a deleted one. Without a version column, all do. */
+    private Optional<String> findLoser(Cut cut) {
         Column version = Optional.ofNullable(table.primaryKey())
                 .flatMap(own -> own.versionIn(table.schema()))
                 .orElse(null);
         if (version == null || count == 0) {
-            return;
+            return Optional.empty();
         }
         List<Column> columns =
                 Stream.concat(key.stream(), named(List.of(version)).stream()).toList();
@@ -180,29 +192,65 @@ final class NewRows {
         ScanRequest request = ofTheirKeys(cut, signed);
         Input stored =
                 new Input.Reopened(Results.columnsOf(signed), () -> liveScans().withDeleted(request, query.deadline()));
-        refuseAny(
+        return findAny(
                 "SELECT %1$s FROM stored JOIN %2$s USING (%3$s) WHERE stored.%4$s > %2$s.%4$s OR (stored.%4$s = %2$s.%4$s AND _sign < 0)"
                         .formatted(
                                 keyAsText(),
                                 NEW,
                                 namesOf(key),
                                 columns.getLast().name()),
-                Map.of(NEW, input(columns), "stored", stored),
-                "The new row of the primary key (%s) would lose to a stored one, which has a higher version or was deleted at the same; give it a higher version");
+                Map.of(NEW, input(columns), "stored", stored));
     }
 
-    /** Whether all these rows, which have the keys of new ones, are live at the cut. */
-    boolean areRivalsLive(PositionSet rivals, Cut cut) {
+    /** The live rows that have the key of a new one. */
+    PositionSet rivalsAt(Cut cut) {
         PositionSet.Builder live = new PositionSet.Builder();
-        try (BatchStream rows = held(liveScans()
-                .scan(ofTheirKeys(cut, List.of(Column.PARTITION, Column.POSITION)), query.deadline()))) {
+        if (key.isEmpty() || count == 0) {
+            return live.build();
+        }
+        List<Column> columns = Stream.concat(Stream.of(Column.PARTITION, Column.POSITION), key.stream())
+                .toList();
+        ScanRequest request = ofTheirKeys(cut, columns);
+        Input stored =
+                new Input.Reopened(Results.columnsOf(columns), () -> liveScans().scan(request, query.deadline()));
+        try (BatchStream rows = run(
+                "SELECT place0, place1 FROM stored AS live(place0, place1, %1$s) SEMI JOIN %2$s USING (%1$s)"
+                        .formatted(namesOf(key), NEW),
+                Map.of(NEW, input(key), "stored", stored))) {
             for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
                 for (int row = 0; row < batch.rowCount(); row++) {
                     live.add(batch.column(0).intAt(row), batch.column(1).longAt(row));
                 }
             }
         }
-        return live.build().containsAll(rivals);
+        return live.build();
+    }
+
+    /** Whether they would replace just these rows at the cut, which they outranked at an earlier one, and all be seen. */
+    boolean standAsBefore(PositionSet rivals, Cut cut) {
+        PositionSet now = rivalsAt(cut);
+        // A key that has no live row may have been written and deleted meanwhile.
+        return now.count() == rivals.count()
+                && now.containsAll(rivals)
+                && (rivals.count() == count || findLoser(cut).isEmpty());
+    }
+
+    /** In the unit of the time column. {@link Long#MAX_VALUE} if none has a time. */
+    long leastTime() {
+        long least = Long.MAX_VALUE;
+        if (table.timeColumn().isEmpty()) {
+            return least;
+        }
+        try (BatchStream times = held(source.apply(List.of(table.timeColumn().orElseThrow())))) {
+            for (ColumnBatch batch = times.next(); batch != null; batch = times.next()) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    least = batch.column(0).isNull(row)
+                            ? least
+                            : Math.min(least, FoundRows.timeAt(batch.column(0), row));
+                }
+            }
+        }
+        return least;
     }
 
     /** The columns that {@link #withOtherKeys} needs, after the {@linkplain FoundRows#columnsOf usual ones}. */
@@ -239,11 +287,11 @@ final class NewRows {
                 List.of(new LiveScans.Start(table, 0)));
     }
 
-    private void refuseAny(String keys, Map<String, Input> inputs, String message) {
-        List<ColumnBatch> found = run(keys + " LIMIT 1", inputs).drain();
-        if (!found.isEmpty() && found.getFirst().rowCount() > 0) {
-            throw refusal(message.formatted(found.getFirst().column(0).textAt(0)));
-        }
+    private Optional<String> findAny(String keys, Map<String, Input> inputs) {
+        return run(keys + " LIMIT 1", inputs).drain().stream()
+                .filter(found -> found.rowCount() > 0)
+                .findFirst()
+                .map(found -> found.column(0).textAt(0));
     }
 
     private static TidewaterException refusal(String message) {

@@ -130,20 +130,19 @@ final class QueryLog implements AutoCloseable {
     }
 
     RunningQuery begin(QueryRequest request, Access access) {
-        return begin(nextId(), request, access);
+        return begin(new RunningQuery(nextId(), request, access, Instant.now()));
     }
 
     /** It is listed with the whole's text, so cancelling it, even after its end, cancels the whole. */
     RunningQuery beginPart(RunningQuery whole, QueryRequest request) {
-        return begin(whole.id() + "." + lastNumber.incrementAndGet(), request, whole.access());
+        return begin(new RunningQuery(whole.id() + "." + lastNumber.incrementAndGet(), request, whole));
     }
 
-    private RunningQuery begin(String id, QueryRequest request, Access access) {
-        RunningQuery query = new RunningQuery(id, request, access, Instant.now());
+    private RunningQuery begin(RunningQuery query) {
         statements.increment();
-        running.put(id, query);
+        running.put(query.id(), query);
         return query.hold(query, done -> {
-            if (request.follow() == null) {
+            if (done.request().follow() == null) {
                 statementTimes.recordNanos(done.elapsedMicros() * 1_000);
             }
             ended(done);
@@ -293,7 +292,7 @@ final class QueryLog implements AutoCloseable {
 
     private Summary summarize(RunningQuery query) {
         TidewaterException failure = query.failure();
-        List<TableDefinition> tables = query.listedTables();
+        List<TableDefinition> tables = query.listing().tables();
         String doubt = query.isInDoubt() ? SqlService.OUTCOME_UNKNOWN : "";
 
         // Its condition names whose rows go, and its error may quote that.

@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,6 +51,14 @@ final class Rewrites {
             return Math.max(ParsedSelect.parameterCountOf(oldRows), ParsedSelect.parameterCountOf(newRows));
         }
     }
+
+    /**
+     * A REPLACE WHERE that knows all its tables, and has read nothing yet.
+     *
+     * @param at the cuts of its new rows' query
+     * @param requireSameNames fails if a name no longer means what it did to the condition
+     */
+    record Bound(Replacing replace, Deletes.Begun begun, List<Token> at, Runnable requireSameNames) {}
 
     private final Parser parser;
     private final NameResolver names;
@@ -100,8 +107,6 @@ final class Rewrites {
                 () -> done.add(edits.run(
                         command.table(), Access.Right.DELETE, EditTurn.Queues.BOTH, null, query, (table, turn) -> {
                             query.access().require(Access.Right.WRITE, table);
-                            edits.watchErasures(query);
-                            query.addTables(List.of(table));
                             return switch (command) {
                                 case ParsedCommand.Update update ->
                                     update(sourceOf(update, table, query.sql(), query.deadline()), turn, query);
@@ -154,25 +159,31 @@ final class Rewrites {
                                 : node));
     }
 
-    private Optional<Edits.Found> update(UpdateSource update, EditTurn turn, RunningQuery query) {
+    private Optional<Edits.Draft> update(UpdateSource update, EditTurn turn, RunningQuery query) {
         TableDefinition table = update.table();
         List<Column> columns = table.schema().columns();
         return deletes.asPartOf(query, List.of(), part -> {
             Inserts.Source source = inserts.plan(update.selecting(columns), 0, table, columns, part);
             StatementSnapshot snapshot = source.planned().snapshot();
-            if (!isCurrent(snapshot.cut(table.id()), table, turn)) {
+            if (!isCurrent(snapshot.cut(table.id()), table, turn, query)) {
                 return Optional.empty();
             }
             List<TableEdits.AddedFile> files = write(source, table, turn, part, query);
             // A long wait for its place has moved the cut on.
             Cut cut = snapshot.cut(table.id());
-            if (!isCurrent(cut, table, turn)) {
+            if (!isCurrent(cut, table, turn, query)) {
                 return Optional.empty();
             }
             check(update, NewRows.inFiles(table, files, readers, engine, part), cut);
             Token read = snapshot.token();
-            return Optional.of(Edits.Found.adding(Deletes.rowsOf(cut, read), files, deletes.tokenOf(cut, query)));
+            return draftOf(
+                    Edits.Found.adding(Deletes.rowsOf(cut, read), files, deletes.tokenOf(cut, query)), table, query);
         });
+    }
+
+    private static Optional<Edits.Draft> draftOf(Edits.Found found, TableDefinition table, RunningQuery query) {
+        return Optional.of(
+                Edits.Draft.of(EditReading.ofAll(table, query.tables(), found.basis()), found.basis(), found));
     }
 
     static void check(UpdateSource update, NewRows rows, Cut cut) {
@@ -184,14 +195,15 @@ final class Rewrites {
         }
     }
 
-    private Optional<Edits.Found> replace(Replacing replace, EditTurn turn, RunningQuery query) {
+    private Optional<Edits.Draft> replace(Replacing replace, EditTurn turn, RunningQuery query) {
         TableDefinition table = replace.table;
-        Deletes.Begun begun = begin(replace, List.of(), query);
-        if (!isCurrent(begun.cut(), table, turn)) {
+        Bound bound = bind(replace, List.of(), query);
+        Deletes.Begun begun = bound.begun;
+        if (!isCurrent(begun.cut(), table, turn, query)) {
             return Optional.empty();
         }
         ClosedCondition condition = begun.plan().closed();
-        List<TableEdits.AddedFile> files = readNewRows(replace, begun, query, (source, part) -> {
+        List<TableEdits.AddedFile> files = readNewRows(bound, query, (source, part) -> {
             List<TableEdits.AddedFile> written = write(source, table, turn, part, query);
             check(NewRows.inFiles(table, written, readers, engine, part), condition, begun.cut());
             return written;
@@ -201,12 +213,12 @@ final class Rewrites {
                 basis, files, deletes.doneWithoutRows(begun, query).token());
         if (files.isEmpty() || !HeldKeys.canLoseToEarlierRows(table)) {
             Deletes.Examined old = deletes.examine(begun, query);
-            return Optional.of(adding.removing(old.rows(), () -> List.of(Edits.removalOf(old, basis, turn))));
+            return draftOf(adding.removing(old.rows(), () -> List.of(Edits.removalOf(old, basis, turn))), table, query);
         }
         FoundRows unreplaced =
                 new FoundRows(table, Floors.NONE, FoundRows.MAX_BYTES, deletes.claimForPositions(query)::resize);
         addUnreplaced(begun, NewRows.inFiles(table, files, readers, engine, query), unreplaced, query);
-        return Optional.of(adding.removing(unreplaced.count(), () -> List.of(turn.store(unreplaced))));
+        return draftOf(adding.removing(unreplaced.count(), () -> List.of(turn.store(unreplaced))), table, query);
     }
 
     static void check(NewRows rows, ClosedCondition condition, Cut cut) {
@@ -224,9 +236,29 @@ final class Rewrites {
         });
     }
 
-    /** @param at the cut to read at, or none for a fresh one */
-    Deletes.Begun begin(Replacing replace, List<Token> at, RunningQuery query) {
-        return begin(replace.table, replace.oldRows, replace.parameterCount(), at, query);
+    /**
+     * The new rows are read at the old rows' cuts. Otherwise a row that is written between the two could be copied and stay, or go uncopied.
+     *
+     * @param at the cut to read at, or none for a fresh one
+     */
+    Bound bind(Replacing replace, List<Token> at, RunningQuery query) {
+        Runnable requireSameNames = edits.judge().watchNames();
+        return query.listing().gather(() -> {
+            Deletes.Begun begun = begin(replace.table, replace.oldRows, replace.parameterCount(), at, query);
+            Set<Long> shared = begun.at().cuts().stream().map(Cut::tableId).collect(Collectors.toSet());
+            Token all = deletes.asPartOf(
+                    query,
+                    at,
+                    part -> planNewRows(replace, part).planned().snapshot().token());
+            List<Cut> others = all.cuts().stream()
+                    .filter(cut -> !shared.contains(cut.tableId()))
+                    .toList();
+            return new Bound(
+                    replace,
+                    begun,
+                    others.isEmpty() ? List.of(begun.at()) : List.of(begun.at(), Token.of(others)),
+                    requireSameNames);
+        });
     }
 
     /** For the query of some rows, as a DELETE has it, that is a part of a statement with so many parameters. */
@@ -239,28 +271,21 @@ final class Rewrites {
                 query);
     }
 
-    /** They are read at the old rows' cuts. Otherwise a row that is written between the two could be copied and stay, or go uncopied. */
-    <T> T readNewRows(
-            Replacing replace,
-            Deletes.Begun begun,
-            RunningQuery query,
-            BiFunction<Inserts.Source, RunningQuery, T> reader) {
-        Function<RunningQuery, Inserts.Source> plan =
-                part -> inserts.plan(replace.newRows, replace.parameterCount(), replace.table, replace.columns, part);
-        Set<Long> shared = begun.at().cuts().stream().map(Cut::tableId).collect(Collectors.toSet());
-        List<Cut> others =
-                deletes.asPartOf(query, query.request().at(), plan).planned().snapshot().token().cuts().stream()
-                        .filter(cut -> !shared.contains(cut.tableId()))
-                        .toList();
-        return deletes.asPartOf(
-                query,
-                others.isEmpty() ? List.of(begun.at()) : List.of(begun.at(), Token.of(others)),
-                part -> reader.apply(plan.apply(part), part));
+    <T> T readNewRows(Bound bound, RunningQuery query, BiFunction<Inserts.Source, RunningQuery, T> reader) {
+        return deletes.asPartOf(query, bound.at, part -> {
+            Inserts.Source source = planNewRows(bound.replace, part);
+            bound.requireSameNames.run();
+            return reader.apply(source, part);
+        });
     }
 
-    /** Whether the cut has the edits that the turn follows, and the table's columns. */
-    private boolean isCurrent(Cut cut, TableDefinition table, EditTurn turn) {
-        return cut.edits() == turn.log().count() && edits.hasColumnsOf(table);
+    private Inserts.Source planNewRows(Replacing replace, RunningQuery part) {
+        return inserts.plan(replace.newRows, replace.parameterCount(), replace.table, replace.columns, part);
+    }
+
+    /** Whether the cut has the edits that the turn follows, and the table's columns. If not, the rest of the attempt would be wasted. */
+    private boolean isCurrent(Cut cut, TableDefinition table, EditTurn turn, RunningQuery query) {
+        return cut.edits() == turn.log().count() && edits.judge().hasColumns(table, cut, query.deadline());
     }
 
     private List<TableEdits.AddedFile> write(

@@ -4,6 +4,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.QueryWait;
 import io.tidewater.spi.node.MemoryPool;
@@ -42,7 +44,13 @@ final class RunningQuery {
         FAILED
     }
 
+    /** The cuts that a statement's new rows come from, and the partitions that it read at an older position. */
+    record Source(Token cut, List<Laggard> behind) {
+        static final Source NONE = new Source(Token.of(List.of()), List.of());
+    }
+
     private final String id;
+    private final QueryListing listing;
     private final QueryRequest request;
     private final Access access;
     private final Deadline deadline;
@@ -66,7 +74,7 @@ final class RunningQuery {
     private QueryWait longest = QueryWait.NONE;
     private volatile State state = State.PLANNING;
     private volatile List<TableDefinition> tables = List.of();
-    private volatile boolean readsSystemTable;
+    private volatile Source source = Source.NONE;
     private volatile boolean changes;
     private volatile boolean isCancelled;
     private volatile BooleanSupplier isLookup = () -> false;
@@ -84,6 +92,22 @@ final class RunningQuery {
     }
 
     RunningQuery(String id, QueryRequest request, Access access, Instant startedAt, long startedNanos) {
+        this(id, request, access, startedAt, startedNanos, new QueryListing());
+    }
+
+    /** A part of a statement. It has the whole's clock, which is what {@code now()} gives, and is listed as the whole is. */
+    RunningQuery(String id, QueryRequest request, RunningQuery whole) {
+        this(id, request, whole.access, whole.startedAt, System.nanoTime(), whole.listing);
+    }
+
+    private RunningQuery(
+            String id,
+            QueryRequest request,
+            Access access,
+            Instant startedAt,
+            long startedNanos,
+            QueryListing listing) {
+        this.listing = listing;
         this.startedNanos = startedNanos;
         this.id = id;
         this.request = request;
@@ -132,15 +156,21 @@ final class RunningQuery {
         return tables;
     }
 
-    /** Whoever may read all of these may see the statement and its error. A system table's rows are for the caller alone. */
-    List<TableDefinition> listedTables() {
-        List<TableDefinition> noted = tables;
-        return readsSystemTable ? List.of() : noted;
+    QueryListing listing() {
+        return listing;
     }
 
     /** Comes before its tables are added. */
     void noteSystemTable() {
-        readsSystemTable = true;
+        listing.noteSystemTable();
+    }
+
+    void noteSource(Token cut, List<Laggard> behind) {
+        source = new Source(cut, behind);
+    }
+
+    Source source() {
+        return source;
     }
 
     /** It writes rows or changes a definition, and ending it does not undo that. */
@@ -210,6 +240,7 @@ final class RunningQuery {
 
     synchronized void addTables(List<TableDefinition> more) {
         tables = Stream.concat(tables.stream(), more.stream()).distinct().toList();
+        listing.add(more);
     }
 
     void addRows(long count) {
@@ -426,7 +457,9 @@ final class RunningQuery {
         }
         return new TidewaterException(
                 reason.problem()
-                        .withCode(ErrorCode.UNAVAILABLE, "Retention removed rows while the query ran; run it again"),
+                        .withCode(
+                                ErrorCode.UNAVAILABLE,
+                                "Retention removed rows while the query ran, or an ERASE did; run it again"),
                 reason);
     }
 

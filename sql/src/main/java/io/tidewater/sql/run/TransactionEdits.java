@@ -6,15 +6,13 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
-import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.Column;
-import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.sql.Access;
@@ -26,20 +24,24 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.bulk.ConvertedRows;
 import io.tidewater.sql.plan.ClosedCondition;
 import io.tidewater.sql.plan.ParsedSelect;
-import io.tidewater.sql.resolve.LiveScans;
+import io.tidewater.sql.resolve.DeadRows;
+import io.tidewater.sql.resolve.KeyBounds;
 import io.tidewater.sql.resolve.ResolveTools;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,9 +74,11 @@ final class TransactionEdits implements SqlService.HeldEdits {
      * What one statement does. No earlier one has any of its old rows.
      *
      * @param marked the old rows that go, or null if there are none
-     * @param replaced those that lose to one of its new rows
+     * @param replaced those that have the key of one of its new rows
      * @param changed the field IDs of the columns in which a new row can differ from its old form
      * @param isAlone whether nothing may follow it
+     * @param scans as in an {@link EditReading}
+     * @param sources likewise
      */
     private record Part(
             Cut basis,
@@ -83,7 +87,20 @@ final class TransactionEdits implements SqlService.HeldEdits {
             PositionSet replaced,
             List<ColumnBatch> rows,
             Set<Integer> changed,
-            boolean isAlone) {
+            boolean isAlone,
+            List<List<ColumnFilter>> scans,
+            List<TableDefinition> sources) {
+        Part sharing(Cut equalBasis) {
+            return new Part(equalBasis, count, marked, replaced, rows, changed, isAlone, scans, sources);
+        }
+
+        /** The heap that it takes beside its basis and its rows. */
+        long heldBytes() {
+            return (marked == null ? 0 : ResolveTools.sizeOf(marked))
+                    + replaced.toBytes().length
+                    + scans.toString().length();
+        }
+
         long rowBytes() {
             return rows.stream().mapToLong(ColumnBatch::sizeBytes).sum();
         }
@@ -102,6 +119,10 @@ final class TransactionEdits implements SqlService.HeldEdits {
     private final Set<Integer> changed = new HashSet<>();
     private PositionSet.Builder marked = new PositionSet.Builder();
     private PositionSet.Builder replaced = new PositionSet.Builder();
+
+    /** Those of the rows that it marks, or did before a rollback to a savepoint. */
+    private @Nullable KeyBounds markedKeys;
+
     private long heldBytes;
     private long rowBytes;
     private @Nullable TableDefinition table;
@@ -116,40 +137,63 @@ final class TransactionEdits implements SqlService.HeldEdits {
     }
 
     @Override
-    public long add(QueryRequest request, Access access, CompletableFuture<?> cancel) {
+    public OptionalLong add(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         return services.statements.run(request, access, cancel, query -> {
-            ParsedCommand command = services.parser.apply(request.sql());
-            TableDefinition target = switch (command) {
-                case ParsedCommand.Delete delete
-                when !delete.erases() -> edits.tableNamed(delete.table(), Access.Right.DELETE, query);
-                case ParsedCommand.Rewrite rewrite -> rewrites.target(rewrite, access, query.deadline());
-                default -> throw SqlErrors.invalid("Expected a DELETE, an UPDATE or a REPLACE WHERE");
-            };
-            if (!parts.isEmpty()
-                    && (target().id() != target.id()
-                            || parts.getFirst().isAlone
-                            || command instanceof ParsedCommand.Replace)) {
-                throw refusal("change no other table, and a REPLACE WHERE must be its only change");
+            try {
+                long count = add(services.parser.apply(request.sql()), query);
+                query.addRows(count);
+                query.end(null);
+                return OptionalLong.of(count);
+            } catch (Overtaken _) {
+                query.end(Edits.overtaken());
+                return OptionalLong.empty();
             }
-            if (rowBytes > 0
-                    && !target.schema().columns().equals(target().schema().columns())) {
-                throw refusal("not go on now that its columns have changed");
-            }
-            Part part = switch (command) {
-                case ParsedCommand.Update update ->
-                    update(rewrites.sourceOf(update, target, query.sql(), query.deadline()), query);
-                case ParsedCommand.Replace replace ->
-                    replace(rewrites.partsOf(replace, target, query.sql(), query.deadline()), query);
-                default -> delete((ParsedCommand.Delete) command, target, query);
-            };
-            if (part.count > 0 || part.marked != null) {
-                keep(part);
-                table = target;
-            }
-            query.addRows(part.count);
-            query.end(null);
-            return part.count;
         });
+    }
+
+    private long add(ParsedCommand command, RunningQuery query) {
+        TableDefinition target = switch (command) {
+            case ParsedCommand.Delete delete
+            when !delete.erases() -> edits.tableNamed(delete.table(), Access.Right.DELETE, query);
+            case ParsedCommand.Rewrite rewrite -> rewrites.target(rewrite, query.access(), query.deadline());
+            default -> throw SqlErrors.invalid("Expected a DELETE, an UPDATE or a REPLACE WHERE");
+        };
+        if (!parts.isEmpty()
+                && (target().id() != target.id()
+                        || parts.getFirst().isAlone
+                        || command instanceof ParsedCommand.Replace)) {
+            throw refusal("change no other table, and a REPLACE WHERE must be its only change");
+        }
+        query.request().at().stream()
+                .flatMap(token -> token.cuts().stream())
+                .filter(cut -> cut.tableId() == target.id())
+                .forEach(cut -> requireColumnsAt(cut, target, command instanceof ParsedCommand.Delete, query));
+        if (!parts.isEmpty()
+                && !target.schema().columns().equals(target().schema().columns())) {
+            requireColumnsAt(
+                    parts.getFirst().basis, target, rowBytes == 0 && command instanceof ParsedCommand.Delete, query);
+        }
+        Part part = switch (command) {
+            case ParsedCommand.Update update ->
+                update(rewrites.sourceOf(update, target, query.sql(), query.deadline()), query);
+            case ParsedCommand.Replace replace ->
+                replace(rewrites.partsOf(replace, target, query.sql(), query.deadline()), query);
+            default -> delete((ParsedCommand.Delete) command, target, query);
+        };
+        if (part.count > 0 || part.marked != null) {
+            keep(part);
+            table = target;
+        }
+        return part.count;
+    }
+
+    /** A statement reads by the names that the columns had at its cut, and writes by today's. One that was only added hinders no DELETE. */
+    private void requireColumnsAt(Cut cut, TableDefinition target, boolean onlyDeletes, RunningQuery query) {
+        List<Column> then = edits.judge().columnsAt(target, cut, query.deadline());
+        List<Column> now = target.schema().columns();
+        if (onlyDeletes ? Collections.indexOfSubList(now, then) != 0 : !now.equals(then)) {
+            throw new Overtaken();
+        }
     }
 
     private TidewaterException refusal(String what) {
@@ -166,13 +210,37 @@ final class TransactionEdits implements SqlService.HeldEdits {
             requireNoNewRow(begun.plan().closed(), query);
         }
         FoundRows found = newFound(target).skipping(marked);
-        deletes.forEachFound(begun, List.of(), query, rows -> {
-            for (ColumnBatch batch = rows.next(); batch != null && found.hasPositions(); batch = rows.next()) {
-                requireNone(replaced, batch);
-                found.add(batch);
+        forEachOld(begun, query, batch -> {
+            requireNone(replaced, batch);
+            found.add(batch);
+            return found.hasPositions();
+        });
+        return new Part(
+                Deletes.rowsOf(begun),
+                found.count(),
+                marksOf(found),
+                NO_ROWS,
+                List.of(),
+                Set.of(),
+                false,
+                begun.scans().get(),
+                List.of());
+    }
+
+    /** Gives the rows that meet the condition while the reader wants more, and notes their keys. */
+    private void forEachOld(Deletes.Begun begun, RunningQuery query, Predicate<ColumnBatch> reader) {
+        List<Column> key = DeadRows.keyOf(begun.table());
+        KeyBounds keys = markedKeys == null || parts.isEmpty() ? new KeyBounds(key) : markedKeys;
+        markedKeys = keys;
+        int first = FoundRows.columnsOf(begun.table()).size();
+        deletes.forEachFound(begun, key, query, rows -> {
+            for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                keys.add(batch, first);
+                if (!reader.test(batch)) {
+                    return;
+                }
             }
         });
-        return new Part(Deletes.rowsOf(begun), found.count(), marksOf(found), NO_ROWS, List.of(), Set.of(), false);
     }
 
     private Part update(UpdateSource update, RunningQuery query) {
@@ -186,6 +254,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
         }
         return deletes.asPartOf(query, query.request().at(), part -> {
             Inserts.Source source = services.inserts.plan(select, 0, target, withPlaces, part);
+            List<List<ColumnFilter>> scans = EditReading.scansOf(source.planned(), target.id());
             PositionSet.Builder old = new PositionSet.Builder();
             List<ColumnBatch> rows = gather(source, batch -> {
                 ColumnBatch places = NewRows.copy(batch, PLACES).build();
@@ -203,7 +272,15 @@ final class TransactionEdits implements SqlService.HeldEdits {
             Set<Integer> set =
                     update.values().keySet().stream().map(Column::fieldId).collect(Collectors.toSet());
             return new Part(
-                    Deletes.rowsOf(cut, snapshot.token()), checked.count(), null, old.build(), rows, set, false);
+                    Deletes.rowsOf(cut, snapshot.token()),
+                    checked.count(),
+                    null,
+                    old.build(),
+                    rows,
+                    set,
+                    false,
+                    scans,
+                    part.tables());
         });
     }
 
@@ -245,16 +322,9 @@ final class TransactionEdits implements SqlService.HeldEdits {
     }
 
     private void requireNone(PositionSet.Builder earlier, ColumnBatch batch) {
-        if (hasAny(earlier, batch)) {
+        if (FoundRows.hasAny(earlier, batch)) {
             throw changedTwice();
         }
-    }
-
-    /** @param batch it starts with the partition and the position */
-    private static boolean hasAny(PositionSet.Builder rows, ColumnBatch batch) {
-        return IntStream.range(0, batch.rowCount())
-                .anyMatch(row -> rows.contains(
-                        batch.column(0).intAt(row), batch.column(1).longAt(row)));
     }
 
     private TidewaterException changedTwice() {
@@ -263,22 +333,32 @@ final class TransactionEdits implements SqlService.HeldEdits {
 
     private Part replace(Rewrites.Replacing replace, RunningQuery query) {
         TableDefinition target = replace.table();
-        Deletes.Begun begun = rewrites.begin(replace, query.request().at(), query);
-        List<ColumnBatch> rows =
-                rewrites.readNewRows(replace, begun, query, (source, _) -> gather(source, batch -> batch));
+        Rewrites.Bound bound = rewrites.bind(replace, query.request().at(), query);
+        Deletes.Begun begun = bound.begun();
+        List<List<ColumnFilter>> scans = new ArrayList<>(begun.scans().get());
+        List<ColumnBatch> rows = rewrites.readNewRows(bound, query, (source, part) -> {
+            scans.addAll(EditReading.scansOf(source.planned(), target.id()));
+            query.addTables(part.tables());
+            return gather(source, batch -> batch);
+        });
         NewRows checked = newRows(target, rows, query);
         Rewrites.check(checked, begun.plan().closed(), begun.cut());
-        FoundRows old = newFound(target);
-        deletes.forEachFound(begun, List.of(), query, old::addAll);
-        FoundRows unreplaced = old;
-        if (target.primaryKey() != null) {
-            unreplaced = newFound(target);
-            rewrites.addUnreplaced(begun, checked, unreplaced, query);
-        }
-        PositionSet.Builder losers = new PositionSet.Builder().addAll(old.requirePositions());
-        losers.removeAll(unreplaced.requirePositions());
+        PositionSet rivals = checked.rivalsAt(begun.cut());
+        FoundRows unreplaced = newFound(target).skipping(new PositionSet.Builder().addAll(rivals));
+        forEachOld(begun, query, batch -> {
+            unreplaced.add(batch);
+            return unreplaced.hasPositions();
+        });
         return new Part(
-                Deletes.rowsOf(begun), checked.count(), marksOf(unreplaced), losers.build(), rows, Set.of(), true);
+                Deletes.rowsOf(begun),
+                checked.count(),
+                marksOf(unreplaced),
+                rivals,
+                rows,
+                Set.of(),
+                true,
+                scans,
+                query.tables());
     }
 
     private List<ColumnBatch> gather(Inserts.Source source, UnaryOperator<ColumnBatch> stored) {
@@ -325,26 +405,20 @@ final class TransactionEdits implements SqlService.HeldEdits {
     private void keep(Part found) {
         // All statements of a block read at one cut.
         boolean isSameCut = !parts.isEmpty() && parts.getLast().basis.equals(found.basis);
-        long bytes = (found.marked == null ? 0 : ResolveTools.sizeOf(found.marked))
-                + found.replaced.toBytes().length
-                + (isSameCut ? 0 : (long) Long.BYTES * found.basis.partitionCount());
-        memory.resize(2 * (heldBytes + bytes) + rowBytes + found.rowBytes());
-        heldBytes += bytes;
-        parts.add(
-                !isSameCut
-                        ? found
-                        : new Part(
-                                parts.getLast().basis,
-                                found.count,
-                                found.marked,
-                                found.replaced,
-                                found.rows,
-                                found.changed,
-                                found.isAlone));
-        count(parts.getLast());
+        Part part = isSameCut ? found.sharing(parts.getLast().basis) : found;
+        memory.resize(2 * (heldBytes + bytesOf(part, parts.size())) + rowBytes + part.rowBytes());
+        parts.add(part);
+        count(parts.size() - 1);
     }
 
-    private void count(Part part) {
+    private long bytesOf(Part part, int index) {
+        boolean sharesBasis = index > 0 && parts.get(index - 1).basis.equals(part.basis);
+        return part.heldBytes() + (sharesBasis ? 0 : (long) Long.BYTES * part.basis.partitionCount());
+    }
+
+    private void count(int index) {
+        Part part = parts.get(index);
+        heldBytes += bytesOf(part, index);
         if (part.marked != null) {
             marked.addAll(tools.positionsOf(part.marked, Deadline.afterMillis(0)));
         }
@@ -374,7 +448,9 @@ final class TransactionEdits implements SqlService.HeldEdits {
         replaced = new PositionSet.Builder();
         changed.clear();
         rowBytes = 0;
-        parts.forEach(this::count);
+        heldBytes = 0;
+        IntStream.range(0, count).forEach(this::count);
+        memory.resize(2 * heldBytes + rowBytes);
     }
 
     @Override
@@ -383,15 +459,13 @@ final class TransactionEdits implements SqlService.HeldEdits {
                 "COMMIT", List.of(), List.of(), List.of(), false, Level.DURABLE, deadline.remainingMillis());
         return services.statements.run(request, access, cancel, query -> {
             query.noteChange();
+            // An ERASE of a source then waits for this statement, and finds its files by their notes.
+            query.addTables(
+                    parts.stream().flatMap(part -> part.sources.stream()).toList());
             EditTurn.Queues queues = rowBytes > 0 ? EditTurn.Queues.BOTH : EditTurn.Queues.COMMITS;
             try {
-                Deletes.Done done = edits.run(
-                        target().name(),
-                        Access.Right.DELETE,
-                        queues,
-                        null,
-                        query,
-                        (now, turn) -> attempt(now, turn, query));
+                Deletes.Done done =
+                        edits.run(target().name(), Access.Right.DELETE, queues, null, query, new Commit(query));
                 query.addRows(done.rows());
                 query.end(null);
                 return Optional.of(done.token());
@@ -403,97 +477,75 @@ final class TransactionEdits implements SqlService.HeldEdits {
         });
     }
 
-    private Optional<Edits.Found> attempt(TableDefinition now, EditTurn turn, RunningQuery query) {
-        if (now.id() != target().id()) {
-            throw new Overtaken();
-        }
-        Cut cut = edits.freshCut(now.id(), query);
-        if (cut.edits() != turn.log().count()) {
-            return Optional.empty();
-        }
-        TableDefinition current = services.names.withSchema(now, cut.schemaVersion(), query.deadline());
-        PositionSet gone = marked.build();
-        if (haveBeenMarked(gone, current, cut, query.deadline()) || haveBeenReplaced(gone, current, cut, query)) {
-            throw new Overtaken();
-        }
-        Token seen = deletes.tokenOf(cut, query);
-        return Optional.of(Edits.Found.adding(
-                        Deletes.rowsOf(cut, seen), rowBytes == 0 ? List.of() : write(current, cut, turn, query), seen)
-                .reporting(parts.stream().mapToLong(Part::count).sum())
-                .removing(
-                        gone.count(),
-                        () -> List.of(tools.union(
-                                parts.stream()
-                                        .flatMap(part -> Stream.ofNullable(part.marked))
-                                        .toList(),
-                                turn::storePositions,
-                                query.deadline()))));
-    }
+    /** Its rows were counted long ago, so it cannot read again. */
+    private final class Commit implements Edits.Attempt {
+        private final RunningQuery query;
 
-    private List<TableEdits.AddedFile> write(TableDefinition now, Cut cut, EditTurn turn, RunningQuery query) {
-        query.access().require(Access.Right.WRITE, now);
-        if (!edits.hasColumnsOf(target())
-                || now.erasures().latest() > oldestBasis().schemaVersion()) {
+        Commit(RunningQuery query) {
+            this.query = query;
+        }
+
+        @Override
+        public Optional<Edits.Draft> make(TableDefinition now, EditTurn turn) {
+            if (now.id() != target().id()) {
+                throw new Overtaken();
+            }
+            Cut cut = edits.freshCut(now.id(), query);
+            Token seen = deletes.tokenOf(cut, query);
+            Cut latest = Deletes.rowsOf(cut, seen);
+            PositionSet gone = marked.build();
+            NewRows rows = allNewRows(query);
+            EditReading read = new EditReading(
+                    target(),
+                    query.tables(),
+                    parts.getFirst().basis,
+                    parts.stream()
+                            .flatMap(part -> part.scans.stream())
+                            .distinct()
+                            .toList(),
+                    new EditReading.Held(
+                            gone,
+                            gone.isEmpty()
+                                    ? List.of()
+                                    : Objects.requireNonNull(markedKeys).filters(),
+                            replaced.build(),
+                            rows));
+            return Optional.of(new Edits.Draft(
+                    read,
+                    latest,
+                    rowBytes > 0,
+                    rows.leastTime(),
+                    true,
+                    () -> Edits.Found.adding(latest, rowBytes == 0 ? List.of() : write(now, turn), seen)
+                            .reporting(parts.stream().mapToLong(Part::count).sum())
+                            .removing(gone.count(), () -> List.of(allMarks(turn)))));
+        }
+
+        @Override
+        public void afterConflict(EditJudge.Conflict conflict, EditTurn turn) {
             throw new Overtaken();
         }
-        NewRows rows = allNewRows(query);
-        PositionSet rivals = replaced.build();
-        if (rivals.count() > 0 && !rows.areRivalsLive(rivals, cut)) {
-            throw new Overtaken();
+
+        private Deletion allMarks(EditTurn turn) {
+            return tools.union(
+                    parts.stream()
+                            .flatMap(part -> Stream.ofNullable(part.marked))
+                            .toList(),
+                    turn::storePositions,
+                    query.deadline());
         }
-        if (parts.getFirst().isAlone) {
-            rows.requireWinners(cut);
+
+        private List<TableEdits.AddedFile> write(TableDefinition now, EditTurn turn) {
+            query.access().require(Access.Right.WRITE, now);
+            Iterator<ColumnBatch> batches =
+                    parts.stream().flatMap(part -> part.rows.stream()).iterator();
+            return edits.streamed(_ -> () -> batches.hasNext() ? batches.next() : null, query)
+                    .write(now, turn);
         }
-        Iterator<ColumnBatch> batches =
-                parts.stream().flatMap(part -> part.rows.stream()).iterator();
-        return edits.streamed(_ -> () -> batches.hasNext() ? batches.next() : null, query)
-                .write(now, turn);
     }
 
     private static final class Overtaken extends RuntimeException {
         private static final long serialVersionUID = 1;
-    }
-
-    private Cut oldestBasis() {
-        return parts.getFirst().basis;
-    }
-
-    /** Whether a DELETE that these statements did not see may have taken one of these rows. */
-    private boolean haveBeenMarked(PositionSet rows, TableDefinition now, Cut cut, Deadline deadline) {
-        PositionSet.Builder left = new PositionSet.Builder().addAll(rows);
-        for (Deletion other : rows.count() == 0
-                ? List.<Deletion>of()
-                : tools.deletedBetween(now, now.deleteCountAt(oldestBasis()), now.deleteCountAt(cut), deadline)) {
-            if (!other.marksAll()) {
-                return true;
-            }
-            left.removeAll(tools.positionsOf(other, deadline));
-        }
-        return left.build().count() < rows.count();
-    }
-
-    /** Whether an edit that they did not see has added a row in place of one of these. */
-    private boolean haveBeenReplaced(PositionSet rows, TableDefinition now, Cut cut, RunningQuery query) {
-        int partition = now.partitionCount();
-        if (now.primaryKey() == null
-                || rows.count() == 0
-                || cut.position(partition) == oldestBasis().position(partition)) {
-            return false;
-        }
-        PositionRanges added = PositionRanges.of(partition, oldestBasis().position(partition), cut.position(partition));
-        LiveScans scans = new LiveScans(
-                services.readers.unerased(services.engine, List.of(now)),
-                tools,
-                List.of(new LiveScans.Start(now, now.deleteCountAt(cut))));
-        ScanRequest request = new ScanRequest(cut, added, PLACES, List.of(), null);
-        try (BatchStream dead = query.hold(scans.newlyDead(request, query.deadline()), BatchStream::close)) {
-            for (ColumnBatch batch = dead.next(); batch != null; batch = dead.next()) {
-                if (hasAny(marked, batch)) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.statement.TableDefinitions;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Functions;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Operator;
@@ -65,11 +66,12 @@ record UpdateSource(
         }
     }
 
-    /** In PostgreSQL's dialect every item has been given a name. */
+    /** The parser has refused any alias. PostgreSQL's {@code generate_series} gives rows, where DuckDB's gives a list. */
     private static boolean isOneValue(Item item, SqlDialect dialect) {
-        return (item.name().isEmpty() || dialect == SqlDialect.POSTGRES)
-                && !item.value()
-                        .contains(node -> node instanceof Expr.Star || Functions.is(node, Functions.Kind.EXPANDING));
+        return !item.value()
+                .contains(node -> node instanceof Expr.Star
+                        || Functions.is(node, Functions.Kind.EXPANDING)
+                        || (dialect == SqlDialect.POSTGRES && Exprs.isCall(node, "generate_series")));
     }
 
     /** Gives the values of these columns for each row. They may be hidden ones. */

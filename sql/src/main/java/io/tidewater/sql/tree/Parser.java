@@ -68,9 +68,22 @@ public final class Parser {
                 () -> read(sql, SqlDialect.unmarked(sql).substring(start), start, true, deadline));
     }
 
-    /** Parses a SELECT that was made of a statement by respelling it, with all that was kept in its place. */
+    /**
+     * Parses a SELECT that was made of a statement by respelling it, with all that was kept in its place. Its items are the values of a SET, so
+     * an alias is a stray word, such as a condition that lacks its WHERE.
+     */
     public Query parseRespelled(String sql, String select, Deadline deadline) {
-        return inTurn(select.length(), deadline, () -> read(sql, select, 0, true, deadline));
+        return inTurn(select.length(), deadline, () -> {
+            JsonNode statement = serializeSelect(sql, select, 0, deadline);
+            for (JsonNode item : statement.path("select_list")) {
+                if (!item.path("alias").asText().isEmpty()) {
+                    throw SqlErrors.invalid(
+                            "UPDATE takes SET with one value for each column, and then only FROM and WHERE; %s cannot follow a value",
+                            item.path("alias").asText());
+                }
+            }
+            return treeOf(statement, sql, select, true);
+        });
     }
 
     /** The plan that DuckDB's binder makes of SQL that names no table, before any optimizing. Empty if it does not bind. */
@@ -101,6 +114,10 @@ public final class Parser {
     }
 
     private Query read(String sql, String select, int start, boolean isNew, Deadline deadline) {
+        return treeOf(serializeSelect(sql, select, start, deadline), sql, select, isNew);
+    }
+
+    private JsonNode serializeSelect(String sql, String select, int start, Deadline deadline) {
         String parsed = SqlDialect.of(sql) == SqlDialect.POSTGRES ? PostgresSyntax.forParser(select) : select;
         JsonNode answer = serialize("json_serialize_sql(CAST($1 AS TEXT), skip_null := true)", parsed, TREES, deadline);
         if (answer.path("error").asBoolean()) {
@@ -121,7 +138,10 @@ public final class Parser {
         if (answer.path("statements").size() != 1) {
             throw SqlErrors.invalid("Send exactly one statement in each request");
         }
-        JsonNode statement = answer.path("statements").path(0).path("node");
+        return answer.path("statements").path(0).path("node");
+    }
+
+    private static Query treeOf(JsonNode statement, String sql, String select, boolean isNew) {
         Query query = SqlDialect.of(sql) == SqlDialect.POSTGRES
                 ? PostgresSyntax.read(statement, select, isNew)
                 : QueryReader.read(statement);

@@ -257,11 +257,12 @@ final class Backend {
                 return "COPY " + result.readChangedRows();
             }
             if (result.isOfEdit()) {
-                noteWrite(result.head().cut(), Level.DURABLE);
+                SqlResult.Change made = result.readChange();
+                noteWrite(made.token(), Level.DURABLE);
                 if (!inserts && !deletes) {
                     session.noteDefinition("CREATE TABLE");
                 }
-                return (deletes ? tagOf(change) : inserts ? "INSERT 0" : "SELECT") + " " + result.readChangedRows();
+                return (deletes ? tagOf(change) : inserts ? "INSERT 0" : "SELECT") + " " + made.rows();
             }
             WriteAck ack = result.head().write();
             if (ack != null) {
@@ -465,7 +466,10 @@ final class Backend {
                         held -> atCut(change.sql(), statement.sql(), deadline, (at, access) -> {
                             UnrolledStatement typed = new Typing(at, deadline, cancel).convert(statement, parameters);
                             QueryRequest request = request(typed.sql(), typed.values(), at, deadline);
-                            return services.workers().await(() -> held.add(request, access, cancel));
+                            return services.workers()
+                                    .await(() -> held.add(request, access, cancel))
+                                    .orElseThrow(() -> SqlState.SERIALIZATION_FAILURE.error(
+                                            "The table was altered after this transaction's first read; start again"));
                         }));
     }
 
@@ -480,8 +484,9 @@ final class Backend {
             noteWrite(
                     services.workers()
                             .await(() -> edits.commit(access, deadline, cancel))
-                            .orElseThrow(() -> SqlState.SERIALIZATION_FAILURE.error(
-                                    "Another statement has changed rows that this transaction changes; start again")),
+                            .orElseThrow(
+                                    () -> SqlState.SERIALIZATION_FAILURE.error(
+                                            "Another statement has changed rows that this transaction changes or has copied; start again")),
                     Level.DURABLE);
         } catch (TidewaterException e) {
             throw noteFailure(e);

@@ -1,0 +1,487 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.server.EditOrders.Change;
+import io.tidewater.server.EditOrders.Keys;
+import io.tidewater.server.EditOrders.Kind;
+import io.tidewater.server.EditOrders.Made;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.EditStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Stops a change between its read and its commit, runs others meanwhile, and accepts only what some order of them all gives. A turn only
+ * spares wasted work, so the one that stops gives it up. {@code -Dedits.seed} and {@code -Dedits.rounds} pick other runs.
+ */
+@Timeout(600)
+class SerialEditsTest {
+    /** Where a statement stops. One that writes no file stops at the second in either case. */
+    private enum Stop {
+        BEFORE_ITS_FILES,
+        BEFORE_ITS_COMMIT
+    }
+
+    private record Pause(Stop stop, Runnable meanwhile) {}
+
+    private static final AtomicReference<@Nullable Pause> PAUSE = new AtomicReference<>();
+    private static final AtomicInteger PRODUCERS = new AtomicInteger();
+    private static final AtomicInteger NOTES = new AtomicInteger();
+
+    @TempDir
+    private static Path directory;
+
+    private static InProcessCluster cluster;
+    private static LocalDate today;
+
+    @BeforeAll
+    static void start() throws IOException {
+        today = LocalDate.now(ZoneOffset.UTC);
+        cluster = new InProcessCluster(
+                directory, Map.of("seal.interval", "1h", "retention.grace", "1ms"), new Interposer() {
+                    @Override
+                    public Catalog catalogForQueries(Catalog real) {
+                        return StandIn.overridden(
+                                Catalog.class,
+                                real,
+                                Map.of("edits", (_, _) -> withoutTurns(real.edits()), "isStoreDown", (_, call) -> {
+                                    if (StackWalker.getInstance()
+                                            .walk(frames -> frames.anyMatch(frame ->
+                                                    frame.getMethodName().equals("awaitDurable")))) {
+                                        reach(Stop.BEFORE_ITS_COMMIT);
+                                    }
+                                    return call.get();
+                                }));
+                    }
+                });
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    private static EditStore withoutTurns(EditStore real) {
+        return StandIn.overridden(
+                EditStore.class,
+                real,
+                Map.of(
+                        "takeTurn",
+                        (_, call) -> {
+                            EditStore.Turn turn = (EditStore.Turn) call.get();
+                            if (PAUSE.get() != null) {
+                                turn.start().thenRun(turn::close);
+                            }
+                            return turn;
+                        },
+                        "put",
+                        (_, call) -> {
+                            NOTES.incrementAndGet();
+                            return call.get();
+                        },
+                        "writeRows",
+                        (_, call) -> {
+                            reach(Stop.BEFORE_ITS_FILES);
+                            return call.get();
+                        }));
+    }
+
+    private static void reach(Stop stop) {
+        Pause pause = PAUSE.get();
+        if (pause != null && stop.compareTo(pause.stop) >= 0 && PAUSE.compareAndSet(pause, null)) {
+            pause.meanwhile.run();
+        }
+    }
+
+    /** Runs the statement on the first node, and the others while it has stopped. */
+    private static InProcessCluster.Answer around(Stop stop, Map<String, ?> statement, Runnable meanwhile) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        PAUSE.set(new Pause(
+                stop,
+                () -> done.completeAsync(
+                                () -> {
+                                    meanwhile.run();
+                                    return null;
+                                },
+                                Thread::startVirtualThread)
+                        .exceptionally(_ -> null)
+                        .join()));
+        InProcessCluster.Answer answer = send(0, statement);
+        if (PAUSE.getAndSet(null) == null) {
+            done.join();
+        }
+        return answer;
+    }
+
+    private static InProcessCluster.Answer send(int node, Map<String, ?> statement) {
+        Map<String, Object> body = new HashMap<>(statement);
+        body.put("timeout_ms", 120_000);
+        return cluster.post(node, "/v1/sql", body);
+    }
+
+    private static Map<String, Object> once(String sql) {
+        return Map.of("sql", sql, "producer", "p" + PRODUCERS.incrementAndGet(), "sequence", 0);
+    }
+
+    private static List<String> rows(String select) {
+        List<String> rows = new ArrayList<>();
+        InProcessCluster.eventually(() -> {
+            InProcessCluster.Answer answer = send(1, Map.of("sql", select));
+            if (answer.status() != 503) {
+                answer.ok().get("rows").forEach(row -> rows.add(row.toString()));
+            }
+            return answer.status() != 503;
+        });
+        return rows.stream().sorted().toList();
+    }
+
+    private static Connection begin() throws SQLException {
+        Connection connection = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater".formatted(cluster.port(2) + 2));
+        connection.setAutoCommit(false);
+        return connection;
+    }
+
+    private static void assertState(String state, ThrowingCallable call) {
+        assertThatThrownBy(call).hasFieldOrPropertyWithValue("SQLState", state);
+    }
+
+    /** It has had an edit, so that no later one changes its definition. */
+    private static void create(String table, Keys keys) {
+        cluster.createTable(
+                0,
+                "%s (r INT, id INT, day DATE, grp INT, a INT, b INT, v INT%s) WITH (partitions = %s, time = day%s)"
+                        .formatted(
+                                table,
+                                keys == Keys.NONE ? "" : ", PRIMARY KEY (r, id, day)",
+                                keys == Keys.KEY ? 1 : 2,
+                                keys == Keys.VERSION ? ", version = v" : ""));
+        send(0, once("INSERT INTO %s VALUES (-1, 1, DATE '%s', 0, 0, 0, 1)".formatted(table, today)))
+                .ok();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void changesAtOnceGiveWhatSomeOrderOfThemGives(Keys keys) throws SQLException {
+        String table = "drawn_" + keys.name().toLowerCase(Locale.ROOT);
+        create(table, keys);
+        Random random = new Random(3 * Long.getLong("edits.seed", 1) + keys.ordinal());
+        List<Kind> edits = Stream.of(Kind.UPDATE, Kind.DELETE, Kind.REPLACE, Kind.REPLACE, Kind.INSERT_WITH_PRODUCER)
+                .filter(kind -> kind != Kind.UPDATE || keys != Keys.NONE)
+                .toList();
+        List<String> wrong = new ArrayList<>();
+        int rounds = Integer.getInteger("edits.rounds", 48);
+        int committed = 0;
+        for (int round = 0; round < rounds; round++) {
+            EditOrders orders = new EditOrders(table, keys, round, today, random);
+            cluster.sql(1, orders.insertOfFirstRows());
+            Change outer = orders.draw(round % 12 == 5 ? Kind.ERASE : edits.get(random.nextInt(edits.size())));
+            List<Change> inner = new ArrayList<>();
+            for (int count = 1 + random.nextInt(2); count > 0; count--) {
+                inner.add(orders.draw(random.nextInt(3) == 0 ? Kind.STREAM : edits.get(random.nextInt(edits.size()))));
+            }
+            // These take longer, so each has few rounds.
+            Kind slow =
+                    Map.of(2, Kind.ERASE, 7, Kind.SWAP_COLUMNS, 11, Kind.EXPIRE).get(round % 12);
+            if (slow != null) {
+                inner.set(random.nextInt(inner.size()), orders.draw(slow));
+            }
+            List<Made> inTurn = new ArrayList<>();
+            Runnable meanwhile =
+                    () -> inner.forEach(change -> run(change, table).ifPresent(inTurn::add));
+            Stop stop = Stop.values()[random.nextInt(2)];
+            boolean isHeld = random.nextInt(3) > 0 && outer.kind().compareTo(Kind.REPLACE) <= 0;
+            Optional<Made> made = isHeld
+                    ? runInTransaction(outer, meanwhile)
+                    : madeBy(outer, around(stop, requestOf(outer), meanwhile));
+
+            committed += made.isPresent() ? 1 : 0;
+            List<String> left = rows("SELECT id, grp, a, b FROM %s WHERE r = %s".formatted(table, round));
+            if (!orders.outcomes(inTurn, made.stream().toList()).contains(left)) {
+                wrong.add("Round %s left %s. It ran %s (%s), and meanwhile %s"
+                        .formatted(
+                                round,
+                                left,
+                                made.map(SerialEditsTest::describe).orElse("in vain " + outer.sql()),
+                                isHeld ? "in a transaction" : stop,
+                                inTurn.stream().map(SerialEditsTest::describe).toList()));
+            }
+        }
+        assertThat(wrong).isEmpty();
+        assertThat(committed).as("refusing is no way to pass").isGreaterThan(rounds / 3);
+    }
+
+    private static String describe(Made made) {
+        return made.change().sql() + " for " + made.count();
+    }
+
+    private static Map<String, Object> requestOf(Change change) {
+        return change.kind() == Kind.INSERT_WITH_PRODUCER ? once(change.sql()) : Map.of("sql", change.sql());
+    }
+
+    private static Optional<Made> run(Change change, String table) {
+        switch (change.kind()) {
+            case EXPIRE -> expire(table);
+            case SWAP_COLUMNS -> swapColumns(table);
+            default -> {
+                return madeBy(change, send(1, requestOf(change)));
+            }
+        }
+        return Optional.of(new Made(change, 0));
+    }
+
+    private static Optional<Made> madeBy(Change change, InProcessCluster.Answer answer) {
+        if (answer.status() != 200) {
+            // No request is lost here, so one whose outcome is called unknown has been refused too.
+            assertThat(answer.text()).containsAnyOf("UNAVAILABLE", "INVALID_ROW");
+            return Optional.empty();
+        }
+        return Optional.of(new Made(change, answer.ok().get("rows").asLong()));
+    }
+
+    private static Optional<Made> runInTransaction(Change change, Runnable meanwhile) throws SQLException {
+        try (Connection connection = begin();
+                Statement statement = connection.createStatement()) {
+            int count = statement.executeUpdate(change.sql());
+            meanwhile.run();
+            connection.commit();
+            return Optional.of(new Made(change, count));
+        } catch (SQLException e) {
+            if (!e.getSQLState().equals("40001")) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static void expire(String table) {
+        // Retention takes only durable rows, and a DELETE waits for that.
+        cluster.sql(1, "DELETE FROM %s WHERE r = -2".formatted(table));
+        cluster.sql(1, "ALTER TABLE %s SET (retention = '30 days')".formatted(table));
+        InProcessCluster.eventually(
+                () -> rows("SELECT id FROM %s WHERE id = 0".formatted(table)).isEmpty());
+        cluster.sql(1, "ALTER TABLE %s RESET (retention)".formatted(table));
+    }
+
+    private static void swapColumns(String table) {
+        for (String names : List.of("a TO spare", "b TO a", "spare TO b")) {
+            cluster.sql(1, "ALTER TABLE %s RENAME COLUMN %s".formatted(table, names));
+        }
+    }
+
+    private static void createWithRows(String table, Keys keys) {
+        create(table, keys);
+        cluster.sql(1, new EditOrders(table, keys, 0, today, new Random(0)).insertOfFirstRows());
+    }
+
+    private static String restating(String table, String condition) {
+        return "INSERT INTO %1$s REPLACE WHERE %2$s SELECT r, id, day, grp, a + 10, b, v FROM %1$s WHERE %2$s"
+                .formatted(table, condition);
+    }
+
+    @Test
+    void aStatementHasOneClockInAllItsParts() {
+        cluster.createTable(0, "clocked (ts TIMESTAMPTZ) WITH (partitions = 1)");
+        assertThat(cluster.sql(0, "INSERT INTO clocked REPLACE WHERE ts = now() SELECT now()")
+                        .get("rows")
+                        .asInt())
+                .isOne();
+    }
+
+    @Test
+    void anInsertReadsAgainAfterAnEditOfItsRowsAndLeavesAStreamedRowAsItIs() {
+        createWithRows("copied", Keys.KEY);
+        String copy = "INSERT INTO copied SELECT r, id, day, grp, a + 10, b, v FROM copied WHERE r = 0";
+
+        around(Stop.BEFORE_ITS_FILES, once(copy), () -> cluster.sql(1, "DELETE FROM copied WHERE id = 0"))
+                .ok();
+        assertThat(rows("SELECT id, a FROM copied WHERE r = 0")).containsExactly("[1,12]", "[2,13]");
+
+        String streamed = "INSERT INTO copied VALUES (0, 1, DATE '%s', 0, 500, 0, 1)".formatted(today);
+        around(Stop.BEFORE_ITS_FILES, once(copy), () -> cluster.sql(1, streamed))
+                .ok();
+        assertThat(rows("SELECT id, a FROM copied WHERE r = 0")).containsExactly("[1,500]", "[2,23]");
+    }
+
+    @Test
+    void withoutAKeyNoCopyOutlivesAnEraseOrAFloor() throws SQLException {
+        createWithRows("plain", Keys.NONE);
+        around(
+                        Stop.BEFORE_ITS_COMMIT,
+                        Map.of("sql", "ERASE FROM plain WHERE id = 2"),
+                        () -> cluster.sql(1, restating("plain", "r = 0")))
+                .ok();
+        assertThat(rows("SELECT id FROM plain WHERE r = 0")).containsExactly("[0]", "[1]");
+
+        try (Connection connection = begin();
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate(restating("plain", "r = 0"));
+            around(Stop.BEFORE_ITS_COMMIT, Map.of("sql", restating("plain", "id = 0")), () -> expire("plain"))
+                    .ok();
+            assertState("40001", connection::commit);
+        }
+        assertThat(rows("SELECT id FROM plain WHERE r = 0")).containsExactly("[1]");
+    }
+
+    @Test
+    void transactionsOnOtherRowsCommitSideBySide() throws SQLException {
+        createWithRows("apart", Keys.VERSION);
+        List<String> statements = List.of(
+                restating("apart", "r = 0 AND id = 0"),
+                "UPDATE apart SET a = 7 WHERE r = 0 AND id = 1",
+                "DELETE FROM apart WHERE r = 0 AND id = 2",
+                "INSERT INTO apart REPLACE WHERE r = 0 AND id = 3 VALUES (0, 3, current_date, 5, 5, 5, 1)");
+        List<Connection> open = new ArrayList<>();
+        for (String sql : statements) {
+            open.add(begin());
+            try (Statement statement = open.getLast().createStatement()) {
+                assertThat(statement.executeUpdate(sql)).isOne();
+            }
+        }
+        cluster.sql(1, "INSERT INTO apart VALUES (0, 9, current_date, 0, 9, 0, 1)");
+        for (Connection connection : open) {
+            try (connection) {
+                connection.commit();
+            }
+        }
+        assertThat(rows("SELECT id, a FROM apart WHERE r = 0")).containsExactly("[0,11]", "[1,7]", "[3,5]", "[9,9]");
+    }
+
+    @Test
+    void aTransactionWritesOnlyUnderTheColumnsThatItHasRead() throws SQLException {
+        createWithRows("altered", Keys.KEY);
+        List<Runnable> alterations =
+                List.of(() -> swapColumns("altered"), () -> cluster.sql(1, "ALTER TABLE altered ADD COLUMN c INT"));
+        for (Runnable alter : alterations) {
+            for (String sql : List.of(
+                    "UPDATE altered SET grp = '5' WHERE id = ?",
+                    "INSERT INTO altered REPLACE WHERE id = ? SELECT * FROM altered WHERE id = 1")) {
+                try (Connection connection = begin();
+                        Statement read = connection.createStatement();
+                        PreparedStatement write = connection.prepareStatement(sql)) {
+                    read.execute("SELECT count(*) FROM altered");
+                    alter.run();
+                    write.setObject(1, "1", Types.OTHER);
+                    assertState("40001", write::executeUpdate);
+                }
+                cluster.sql(1, "ALTER TABLE altered DROP COLUMN IF EXISTS c");
+            }
+        }
+    }
+
+    @Test
+    void aCommitNamesTheTablesThatItHasCopiedFrom() throws SQLException {
+        createWithRows("origin", Keys.NONE);
+        create("target", Keys.NONE);
+        String copy = "INSERT INTO target REPLACE WHERE r = 0 SELECT * FROM origin WHERE r = 0";
+        try (Connection connection = begin();
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate(copy);
+            cluster.sql(1, "ERASE FROM origin WHERE id = 2");
+            assertState("40001", connection::commit);
+
+            statement.executeUpdate(copy);
+            int notes = NOTES.get();
+            connection.commit();
+            assertThat(NOTES.get()).isEqualTo(notes + 1);
+        }
+        assertThat(rows("SELECT id FROM target WHERE r = 0")).containsExactly("[0]", "[1]");
+    }
+
+    @Test
+    void bothPortsRefuseAnUpdateWithoutItsWhereOrWithASeries() throws SQLException {
+        createWithRows("checked", Keys.KEY);
+        try (Connection connection = begin();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(true);
+            for (String value : List.of("0 b", "b b", "0 AS a", "generate_series(1, 2)", "1 + generate_series(1, 0)")) {
+                String sql = "UPDATE checked SET a = " + value;
+                assertThatThrownBy(() -> statement.executeUpdate(sql)).as(sql).hasMessageContaining("one value");
+                assertThat(send(0, Map.of("sql", sql)).status()).as(sql).isEqualTo(400);
+            }
+            assertThat(
+                            statement.executeUpdate(
+                                    "UPDATE checked SET a = (SELECT max(n) FROM generate_series(1, 2) n), b = b::INT WHERE r = 0"))
+                    .isEqualTo(3);
+        }
+    }
+
+    @Test
+    void theRetryOfAnEditWithoutRowsHasADurableToken() {
+        cluster.createTable(0, "cleared (n INT) WITH (partitions = 8)");
+        Map<String, Object> delete = once("DELETE FROM cleared WHERE n = 9");
+        send(0, delete).ok();
+        for (int writer = 0; writer < 16; writer++) {
+            cluster.write(0, "cleared", "sequence=0&producer=w" + writer, "{\"n\": 1}")
+                    .ok();
+        }
+
+        String token = send(0, delete).ok().get("token").asText();
+
+        String durable = cluster.send(cluster.request(0, "/v1/tables/cleared/watermarks"))
+                .ok()
+                .at("/stages/durable/token")
+                .asText();
+        assertThat(countAt("cleared", durable)).isGreaterThanOrEqualTo(countAt("cleared", token));
+    }
+
+    private static int countAt(String table, String token) {
+        return send(0, Map.of("sql", "SELECT count(*) FROM " + table, "at", List.of(token)))
+                .ok()
+                .at("/rows/0/0")
+                .asInt();
+    }
+
+    @Test
+    void anInsertAnswersWithItsSourcesCutAndItsRetryMustReadTheSame() {
+        cluster.createTable(0, "feed (n INT) WITH (partitions = 1)");
+        cluster.createTable(0, "fed (n INT) WITH (partitions = 1)");
+        String start = cluster.sql(0, "FROM feed").get("cut").asText();
+        cluster.sql(0, "INSERT INTO feed VALUES (1)");
+        Map<String, Object> step = new HashMap<>(once("INSERT INTO fed FROM feed"));
+        step.put("since", List.of(start));
+
+        JsonNode first = send(0, step).ok();
+        assertThat(first.get("cut")).isEqualTo(cluster.sql(0, "FROM feed").get("cut"));
+        assertThat(cluster.sql(0, "CREATE TABLE kept AS FROM feed").get("cut")).isEqualTo(first.get("cut"));
+        cluster.sql(0, "INSERT INTO feed VALUES (2)");
+        assertThat(send(1, step).ok().get("token")).isEqualTo(first.get("token"));
+
+        step.put("since", List.of(first.get("cut").asText()));
+        send(0, step).error(409, "SEQUENCE_REUSED");
+        step.put("sequence", 1);
+        send(0, step).ok();
+        assertThat(rows("FROM fed")).containsExactly("[1]", "[2]");
+    }
+}
