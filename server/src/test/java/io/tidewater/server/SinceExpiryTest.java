@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
@@ -47,6 +48,26 @@ class SinceExpiryTest extends ClientFixture {
     @BeforeEach
     void dropTable() {
         run("DROP TABLE IF EXISTS r PURGE");
+    }
+
+    /** The cut is as one from before a restore that has undone a change of retention. */
+    @Test
+    void aCutWithAFloorThatTheTableLacksIsLost() {
+        create(false);
+        insert(1, EXPIRED_AGE, 10);
+        long floorMicros = today.minusDays(7).atStartOfDay().toEpochSecond(ZoneOffset.UTC) * 1_000_000;
+        Token start = cut().mapCuts(cut -> cut.withFloors(Floors.of(floorMicros, cut.positions())));
+        insert(2, 0, 5);
+
+        for (String sum : SUMS) {
+            Query query = Query.of(sum).since(start).changes();
+            for (Query read : List.of(query, query.follow(Level.DURABLE), query.withoutExpired())) {
+                assertThatThrownBy(() -> rows(read))
+                        .isInstanceOfSatisfying(
+                                TidewaterException.class,
+                                e -> assertThat(e.code()).isEqualTo(ErrorCode.POSITION_LOST));
+            }
+        }
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package io.tidewater.sql.run;
 
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -151,6 +152,7 @@ final class ReadExpiry {
         if (start == null || added == null) {
             return;
         }
+        requireFloorsOf(start, table);
         if (!request.withoutErased() && lacksErasedRows(table, start, added, filters)) {
             throw query.expire(
                     ("Rows of %s that this read would give or take back may have been erased. Read it whole again, or ask for"
@@ -164,6 +166,29 @@ final class ReadExpiry {
                                     + " ask for 'without_expired'")
                             .formatted(table.name()));
         }
+    }
+
+    /** A restore can undo a floor, and so bring back rows that the earlier cut lacks. No later read would give them as new. */
+    private void requireFloorsOf(Cut start, TableDefinition table) {
+        PositionRanges rows = PositionRanges.upTo(start.positions());
+        // Only a fresh cut is sure to have just the floors in force.
+        boolean isFresh = request.at().isEmpty() && request.follow() == null;
+        if (start.floors().highestBeyond(isFresh ? snapshot.cut(table.id()).floors() : Floors.NONE, rows)
+                == Floors.NO_TIME) {
+            return;
+        }
+        long undoneMicros =
+                start.floors().highestBeyond(query.await(cuts.get().floors(table.id(), query.deadline())), rows);
+        if (undoneMicros == Floors.NO_TIME) {
+            return;
+        }
+        String message =
+                "A restore has brought back rows of %s that retention had removed at the 'since' cut. Read it whole again"
+                        .formatted(table.name());
+        // Under the same retention they go again, and the cut then holds. The clock only picks the code.
+        boolean goAgain = table.retentionMillis() > 0
+                && undoneMicros / 1_000 <= System.currentTimeMillis() - table.retentionMillis();
+        throw goAgain ? query.expire(message) : new TidewaterException(ErrorCode.POSITION_LOST, message);
     }
 
     /** Changes keep a copy right, and an ERASE of any earlier row would leave that wrong. */
