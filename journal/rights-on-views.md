@@ -18,6 +18,8 @@ It becomes `SELECT * FROM view`, and the names within that need no right. Both k
 **The limit's cost.** It keeps filters from the scan, so a chart of one day would read all the view's rows. It is left out where it protects nothing: for a view that drops no rows, for a materialized view without `HAVING`, whose `WHERE` runs before its groups are made,
 and for a plain SELECT whose conditions only compare columns with constants. That last rule needs the columns' types. DuckDB casts the *column* in `text = 5` and in `bigint = 1e-30` written as a decimal, and either cast can fail.
 
+That list of exceptions [leaked](bugs/view-key-read-hidden-rows.md), and the limit now always stands.
+
 **What stays.** A key can time its reads. Sealed reads take the general path, since the plan cache and the mirrors check the right on the table. A dashboard cannot follow a sealed view; signed tokens would allow that.
 None of the options was timed.
 

@@ -332,6 +332,107 @@ def test_a_right_on_a_view_works_in_a_transaction_on_the_postgres_port(secure, t
         assert "secret" not in str(failure.value)
 
 
+VIEWS = {
+    "north": "SELECT id, debt, ts, name FROM secret_@ WHERE ts < now() AND upper(trim(region)) = 'NORTH'",
+    "joined": "SELECT c.id, debt, ts, name FROM secret_@ c JOIN secret_@_consents USING (id)",
+    "layered": "FROM secret_@_inner",
+}
+FAILING = "timezone('No/Where', TIMESTAMPTZ '2026-01-01')"
+
+
+@pytest.fixture
+def customers(secure, table):
+    """The views show the customers 0 to 9 of 20, whose names are numbers."""
+    script = [
+        "CREATE TABLE secret_@ (id BIGINT, region TEXT, debt BIGINT, ts TIMESTAMP, name TEXT) WITH (key = 'id')",
+        "INSERT INTO secret_@ SELECT i, if(i < 10, 'north', 'south'), 100 * i,"
+        " TIMESTAMP '2020-01-01' + i * INTERVAL 1 DAY, if(i < 10, i::TEXT, 'secret') FROM range(20) r(i)",
+        "CREATE TABLE secret_@_consents AS SELECT i AS id FROM range(10) r(i)",
+        "CREATE VIEW secret_@_inner AS " + VIEWS["joined"],
+        *(f"CREATE VIEW @_{name} AS {select}" for name, select in VIEWS.items()),
+    ]
+    secure.run("sql", ";".join(script).replace("@", table))
+    views = ",".join(f"{table}_{name}" for name in VIEWS)
+    return secure.new_key(f"reader_{table}", "--read", f"{views},{table}", "--write", f"secret_{table}")
+
+
+def connect(secure, key, **options):
+    address = secure.record["nodes"][0]["postgres"]
+    return psycopg.connect(f"postgresql://tidewater:{key}@{address}/tidewater?sslmode=require", **options)
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_no_expression_of_the_reader_meets_a_hidden_row(secure, table, customers, view):
+    failing = (
+        f"ts = {FAILING}",
+        "ts = error('x')",
+        "ts > '2020-13-45'::TEXT::TIMESTAMP",
+        "ts BETWEEN TIMESTAMP '2020-01-01' AND TIMESTAMP '9999-12-31' + INTERVAL 9 DAY AND name::INT > 0",
+        "name::INT > 0",
+        "length(name) * 4000000000000000000 > 0",
+    )
+    with secure.client(customers) as client:
+
+        def outcome(customer, condition):
+            try:
+                sql = f"FROM {table}_{view} WHERE id = {customer} AND debt > 0 AND {condition}"
+                return client.query(sql).to_dicts()
+            except TidewaterError as failure:
+                return failure.code
+
+        for condition in failing:
+            assert outcome(15, condition) == outcome(99, condition), condition
+
+
+def test_comparisons_with_values_give_what_they_give_on_the_table(secure, table, customers):
+    conditions = {
+        "id IN (3, 4, 15)": [3, 4],
+        "v.id > 7": [8, 9],
+        "5 > id AND debt >= 300": [3, 4],
+        "id < 2.5": [0, 1, 2],
+        "id = 1 OR id = 2": [1, 2],
+        "name = '7'": [7],
+        "ts >= date_trunc('day', TIMESTAMP '2020-01-09 17:00')": [8, 9],
+        "ts BETWEEN '2020-01-02' AND '2020-01-03 00:00:00.000001'": [1, 2],
+        "ts < '2020-01-02' AND ts > TIMESTAMP '0001-01-01' - INTERVAL '9 days'": [0],
+    }
+    with secure.client(customers) as client, connect(secure, customers) as port:
+        for condition, ids in conditions.items():
+            sql = f"SELECT id FROM {table}_north v WHERE {condition} ORDER BY 1"
+            assert [row["id"] for row in client.query(sql).to_dicts()] == ids, condition
+            assert [row[0] for row in port.execute(sql)] == ids, condition
+
+
+def test_a_pipeline_does_not_miss_its_own_row(secure, table, customers):
+    with connect(secure, customers, autocommit=True) as port, pytest.raises(psycopg.Error) as refusal, port.pipeline():
+        port.execute(f"INSERT INTO secret_{table} VALUES (%s, 'north', 1, '2020-01-01', '1')", [50])
+        port.execute(f"SELECT count(*) FROM {table}_north")
+    assert refusal.value.sqlstate == "0A000"
+
+
+def test_the_cut_of_an_earlier_query_is_not_shown(secure, table, customers):
+    with connect(secure, customers, autocommit=True) as port:
+        port.execute(f"SELECT count(*) FROM {table}")
+        assert port.execute("SHOW tidewater.cut").fetchall() != [("",)]
+        port.execute(f"SELECT count(*) FROM {table}, {table}_north")
+        assert port.execute("SHOW tidewater.cut").fetchall() == [("",)]
+
+
+def test_a_transaction_notices_a_change_behind_the_view(secure, table, customers):
+    with connect(secure, customers) as port:
+        assert port.execute(f"SELECT count(*) FROM {table}_layered").fetchall() == [(10,)]
+        secure.run("sql", f"CREATE OR REPLACE VIEW secret_{table}_inner AS FROM secret_{table}")
+        with pytest.raises(psycopg.errors.SerializationFailure) as failure:
+            port.execute(f"SELECT count(*) FROM {table}_layered")
+        assert "secret" not in str(failure.value)
+
+
+def test_describing_a_read_takes_no_cut(secure, table, customers):
+    with secure.client(customers) as client:
+        cut = client.query(f"FROM {table}").cut
+        assert code_of(lambda: client.query(f"DESCRIBE FROM {table}_north", at=cut)) == "FORBIDDEN"
+
+
 def test_the_definitions_make_everything_again(secure, table):
     script = [
         f"CREATE TABLE {table}_z (id BIGINT PRIMARY KEY, v BIGINT, doc JSONB, \"A note\" TEXT) WITH (version = 'v')",

@@ -60,7 +60,12 @@ public interface Access {
     default void requireUnrevoked() {}
 
     /** Fails if this name must stand for another table or view than the one with this ID, as it can in a PostgreSQL block. */
-    default void requireMeaning(String name, long id) {}
+    default void requireMeaning(String name, long id) {
+        requireMeaning(name, id, "The name " + name);
+    }
+
+    /** For a name that the caller must not learn from the refusal. */
+    default void requireMeaning(String name, long id, String subject) {}
 
     /** Whose producers the caller's are. See {@code ProducerNames}. */
     default String principal() {

@@ -3,42 +3,14 @@ package io.tidewater.sql.run;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
-import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.Access;
-import io.tidewater.sql.run.NameResolver.Entry;
-import io.tidewater.sql.statement.ParsedCommand.ObjectKind;
-import java.util.regex.Pattern;
 
 /**
  * The rules for a view that a caller reads by a right on that view alone. It is sealed: the caller gets its rows, and nothing else of what
- * it reads. See journal/rights-on-views.md.
+ * it reads. Its rows lie behind {@link io.tidewater.sql.plan.Barriers}. See journal/rights-on-views.md.
  */
 final class SealedViews {
-    /** No condition moves past a limit. */
-    private static final String BARRIER = " LIMIT " + (1L << 61);
-
-    private static final Pattern DROPS_GROUPS = Pattern.compile("(?i)\\b(having|qualify)\\b");
-    private static final Pattern MAY_DROP_ROWS = Pattern.compile(
-            "(?is)\\b(where|having|qualify|join|limit|offset|fetch|distinct|except|intersect|(table)?sample|(un)?pivot)\\b"
-                    + "|\\bfrom\\b.*,");
-
     private SealedViews() {}
-
-    static String select(Entry view, boolean hasBarrier) {
-        return "SELECT * FROM " + Identifiers.quote(view.name()) + (hasBarrier ? BARRIER : "");
-    }
-
-    /** False only if a reader's condition can meet no value that the view does not show. */
-    static boolean mayHideRows(Entry view, NameResolver names) {
-        if (view.kind() == ObjectKind.VIEW) {
-            return DROPS_GROUPS.matcher(view.view().sql()).find();
-        }
-        return MAY_DROP_ROWS.matcher(view.plainView().sql()).find()
-                || view.plainView().sources().stream()
-                        .anyMatch(name -> names.findKnown(name)
-                                .filter(source -> source.kind() == ObjectKind.TABLE)
-                                .isEmpty());
-    }
 
     /** A token can be forged, and the difference between a sum at two cuts can be one row. */
     static void requirePresent(QueryRequest request, Access access) {

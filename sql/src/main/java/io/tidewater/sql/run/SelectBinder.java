@@ -13,7 +13,7 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.Untyped;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.sql.plan.HarmlessReads;
+import io.tidewater.sql.plan.Barriers;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.Planner;
 import io.tidewater.sql.plan.Source;
@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what a SELECT's names mean for its caller, and what columns it gives. It reads no rows. Any thread may call. */
 final class SelectBinder {
+    private static final String BEHIND_A_VIEW = "A name behind a view";
+
     private final QueryReaders readers;
     private final NameResolver names;
     private final ViewCompiler views;
@@ -67,7 +69,7 @@ final class SelectBinder {
             @Nullable QueryRequest request,
             Access access,
             Deadline deadline) {
-        ParsedSelect statement = expandViews(written, List.of(), access, deadline);
+        ParsedSelect statement = expandViews(written, request, access, deadline);
         Map<String, Entry> entries = lookUp(statement, access, deadline);
         return planner.describe(
                 statement, signed(sources(statement, entries, schemaVersion, deadline), request), deadline);
@@ -75,7 +77,7 @@ final class SelectBinder {
 
     Optional<List<MetType>> findTypes(
             Selects.Typed source, QueryRequest request, List<Untyped> untyped, Access access, Deadline deadline) {
-        ParsedSelect statement = expandViews(source.statement(), List.of(), access, deadline);
+        ParsedSelect statement = expandViews(source.statement(), request, access, deadline);
         Map<String, Source> sources = sources(
                 statement,
                 lookUp(statement, access, deadline),
@@ -105,7 +107,7 @@ final class SelectBinder {
     }
 
     /** The caller's own rights count for all that a view reads, unless it is sealed. */
-    ParsedSelect expandViews(ParsedSelect statement, List<@Nullable Object> params, Access access, Deadline deadline) {
+    ParsedSelect expandViews(ParsedSelect statement, @Nullable QueryRequest request, Access access, Deadline deadline) {
         // A view that is replaced meanwhile must have one text throughout the statement.
         Map<String, Optional<Entry>> found = new HashMap<>();
         Map<String, ParsedSelect.View> sealed = new HashMap<>();
@@ -116,7 +118,10 @@ final class SelectBinder {
                             .orElse(null);
             if (entry != null && !isWithinSealed && names.isSealed(entry, access)) {
                 access.requireMeaning(entry.name(), entry.id());
-                return Optional.of(sealed.computeIfAbsent(entry.name(), _ -> seal(entry, statement, params, deadline)));
+                return Optional.of(sealed.computeIfAbsent(entry.name(), _ -> seal(entry, request, access, deadline)));
+            }
+            if (entry != null && isWithinSealed) {
+                access.requireMeaning(entry.name(), entry.id(), BEHIND_A_VIEW);
             }
             return Optional.ofNullable(entry)
                     .filter(view -> view.kind() == ObjectKind.PLAIN_VIEW)
@@ -126,21 +131,24 @@ final class SelectBinder {
         });
     }
 
-    private ParsedSelect.View seal(Entry view, ParsedSelect reader, List<@Nullable Object> params, Deadline deadline) {
-        List<ResultColumn> columns;
+    /** Every statement that names the view passes here, whether it is described or run. */
+    private ParsedSelect.View seal(Entry view, @Nullable QueryRequest request, Access access, Deadline deadline) {
+        ParsedSelect rows = planner.parseView(Barriers.around(view.name()), deadline);
+        if (request != null) {
+            SealedViews.requirePresent(request, access);
+        }
         try {
-            // Once it is known to be sound, whatever does not bind is the reader's own.
-            columns = describe(planner.parse(SealedViews.select(view, false), 0, deadline), Access.ALL, deadline)
-                    .columns();
+            // Once it is known to be sound at the cut, whatever does not bind is the reader's own.
+            ParsedSelect alone = planner.parse(Barriers.around(view.name()), 0, deadline);
+            if (request == null) {
+                describe(alone, Access.ALL, deadline);
+            } else {
+                describe(alone, request, Access.ALL, deadline);
+            }
         } catch (TidewaterException e) {
             throw SealedViews.concealed(e);
         }
-        boolean isHarmless = reader.references().values().stream()
-                        .allMatch(path -> !SystemTables.isNamedBy(path)
-                                && Identifiers.same(CommandParser.tableName(path), view.name()))
-                && new HarmlessReads(columns, params).include(reader);
-        String select = SealedViews.select(view, !isHarmless && SealedViews.mayHideRows(view, names));
-        return new ParsedSelect.View(planner.parseView(select, deadline), true);
+        return new ParsedSelect.View(rows, true);
     }
 
     Map<String, Entry> lookUp(ParsedSelect statement, Access access, Deadline deadline) {
@@ -151,10 +159,10 @@ final class SelectBinder {
                 if (!statement.sealedReferences().contains(reference)) {
                     entries.put(reference, names.require(name, access, Access.Right.READ, deadline));
                 } else {
-                    entries.put(
-                            reference,
-                            names.findKnown(name)
-                                    .orElseThrow(() -> SealedViews.concealed(names.notFound(name, access))));
+                    Entry entry = names.findKnown(name)
+                            .orElseThrow(() -> SealedViews.concealed(names.notFound(name, access)));
+                    access.requireMeaning(name, entry.id(), BEHIND_A_VIEW);
+                    entries.put(reference, entry);
                 }
             }
         });

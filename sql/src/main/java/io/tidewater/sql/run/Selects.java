@@ -26,6 +26,7 @@ import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.direct.BoundSteps;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Barriers;
 import io.tidewater.sql.plan.DeletePlan;
 import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.ParsedSelect;
@@ -135,10 +136,9 @@ final class Selects {
                 Set<Long> withDeleted) {
             this.query = query;
             Deadline deadline = query.deadline();
-            ParsedSelect parsed = binder.expandViews(written, params, query.access(), deadline);
+            ParsedSelect parsed = binder.expandViews(written, query.request(), query.access(), deadline);
             if (!parsed.sealedReferences().isEmpty()) {
                 query.seal();
-                SealedViews.requirePresent(query.request(), query.access());
             }
             arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
             Map<String, Entry> entries = binder.lookUp(parsed, query.access(), deadline);
@@ -166,8 +166,9 @@ final class Selects {
                     binder.sources(
                             parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline),
                     query.request());
-            statement = planner.settleTexts(
+            ParsedSelect settled = planner.settleTexts(
                     parsed, sources, params, arguments, target == null ? List.of() : target.types(), deadline);
+            statement = query.isSealed() ? withFiltersBehindBarriers(settled, deadline) : settled;
             // Each must have the cut's DELETEs and ERASEs, and types that are at least as wide as the cut's.
             List<TableDefinition> atCuts = tables.stream()
                     .map(table ->
@@ -198,6 +199,12 @@ final class Selects {
             inputs = new Inputs(engine, ofLiveRows(), unerased, expiry, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
+        }
+
+        private ParsedSelect withFiltersBehindBarriers(ParsedSelect sealed, Deadline deadline) {
+            Pruning pruning = new Pruning(engine, arguments, deadline);
+            return Barriers.withFilters(
+                    sealed, sources, arguments, found -> pruning.filters(found).filters(), engine, deadline);
         }
 
         private LiveScans liveScans(List<TableDefinition> tables, Set<Long> withDeleted) {

@@ -43,6 +43,9 @@ import java.util.stream.Stream;
 public final class MemoryTables implements Cuts, Catalog, Scans {
     private static final String NODE = "n1";
 
+    /** Those of the latest scan. */
+    public volatile List<ColumnFilter> filters = List.of();
+
     private final Engine engine;
     private final Map<Long, TablePlacement> placements = new HashMap<>();
     private final Map<Long, List<HotBatch>> rows = new HashMap<>();
@@ -87,6 +90,7 @@ public final class MemoryTables implements Cuts, Catalog, Scans {
         if (request.mask() != null) {
             throw new UnsupportedOperationException("A scan with a mask");
         }
+        filters = request.filters();
         PositionRanges all = PositionRanges.upTo(request.cut().positions());
         List<HotBatch> read =
                 slices(request.cut().tableId(), request.only() == null ? all : all.intersect(request.only()));

@@ -32,7 +32,7 @@ final class PinnedNames {
 
     void require(String name, long id) {
         if (learn(name, id) != id) {
-            throw SqlState.SERIALIZATION_FAILURE.error(passed(name));
+            throw SqlState.SERIALIZATION_FAILURE.error(passed("The name " + name));
         }
     }
 
@@ -50,8 +50,8 @@ final class PinnedNames {
         return ids.computeIfAbsent(name.toLowerCase(Locale.ROOT), _ -> id);
     }
 
-    private static String passed(String name) {
-        return "The name %s has passed to another table or view during this block; start a new block".formatted(name);
+    private static String passed(String subject) {
+        return subject + " has passed to another table or view during this block; start a new block";
     }
 
     private final class Guard extends ConnectionAccess {
@@ -68,10 +68,10 @@ final class PinnedNames {
         }
 
         @Override
-        public void requireMeaning(String name, long id) {
+        public void requireMeaning(String name, long id, String subject) {
             if (learn(name, id) != id) {
-                conflict = name;
-                throw new TidewaterException(ErrorCode.INVALID_REQUEST, passed(name));
+                conflict = subject;
+                throw new TidewaterException(ErrorCode.INVALID_REQUEST, passed(subject));
             }
         }
     }
