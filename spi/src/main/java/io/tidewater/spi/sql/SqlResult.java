@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 public interface SqlResult extends AutoCloseable {
     QueryPage.Head head();
 
+    /** The cut that it has read at, for this node's own use. Its head lacks that if the caller may not know it. */
+    default Token readAt() {
+        return head().cut();
+    }
+
     /** What kind of statement it is, as PostgreSQL would tag it: SELECT, INSERT, CREATE TABLE and so on. */
     String command();
 

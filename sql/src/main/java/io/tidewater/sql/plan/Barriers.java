@@ -87,7 +87,9 @@ public final class Barriers {
         List<Column> columns = comparableColumns(barrier);
         List<Conditions.Condition> conditions = Conditions.find(
                 Exprs.conjuncts(reader.where()),
-                name -> columns.stream().filter(column -> names(name, alias, column)).findFirst());
+                name -> columns.stream()
+                        .filter(column -> names(name, alias, column))
+                        .findFirst());
         List<Expr> filters = computing.apply(conditions).stream()
                 .flatMap(filter -> comparisons(columns.get(filter.fieldId() - Column.FIRST_USER_FIELD_ID), filter))
                 .toList();
@@ -97,9 +99,9 @@ public final class Barriers {
 
     /** Those whose type is exactly a stored one. */
     private List<Column> comparableColumns(Query barrier) {
-        List<ResultColumn> all = Binder.unlessInvalid(() -> binder.describe(
-                                Planner.declare(barrier, new HashMap<>(sources), binder))
-                        .columns())
+        List<ResultColumn> all = Binder.unlessInvalid(
+                        () -> binder.describe(Planner.declare(barrier, new HashMap<>(sources), binder))
+                                .columns())
                 .orElse(List.of());
         List<Column> columns = new ArrayList<>();
         for (ResultColumn column : all) {

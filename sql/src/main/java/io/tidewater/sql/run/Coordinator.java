@@ -440,6 +440,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         query.isSealed()
                                 ? head(select.plan().columns())
                                 : head(select.plan().columns(), select.snapshot()),
+                        select.snapshot().token(),
                         rows,
                         query,
                         () -> new FileRowSpool(engine));
@@ -560,7 +561,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     private static SqlResult listing(
             String command, QueryPage.Head head, Stream<? extends List<?>> rows, RunningQuery query) {
-        return new StatementResult(command, head, new ValuesStream(head.columns(), rows), query, () -> null);
+        return new StatementResult(
+                command, head, head.cut(), new ValuesStream(head.columns(), rows), query, () -> null);
     }
 
     private static SqlResult done(String command, QueryPage.Head head, RunningQuery query) {

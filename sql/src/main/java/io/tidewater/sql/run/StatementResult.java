@@ -1,6 +1,7 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.scan.engine.BatchStream;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementResult implements SqlResult {
     private final String command;
     private final QueryPage.Head head;
+    private final Token readAt;
     private final BatchStream rows;
     private final RunningQuery query;
     private final Supplier<@Nullable RowSpool> rowSpools;
@@ -20,11 +22,13 @@ final class StatementResult implements SqlResult {
     StatementResult(
             String command,
             QueryPage.Head head,
+            Token readAt,
             BatchStream rows,
             RunningQuery query,
             Supplier<@Nullable RowSpool> rowSpools) {
         this.command = command;
         this.head = head;
+        this.readAt = readAt;
         this.rows = rows;
         this.query = query;
         this.rowSpools = rowSpools;
@@ -34,6 +38,11 @@ final class StatementResult implements SqlResult {
     @Override
     public QueryPage.Head head() {
         return head;
+    }
+
+    @Override
+    public Token readAt() {
+        return readAt;
     }
 
     @Override

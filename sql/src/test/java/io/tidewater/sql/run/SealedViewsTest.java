@@ -42,7 +42,8 @@ class SealedViewsTest {
                 fixture.create("CREATE TABLE t (id BIGINT, ts TIMESTAMP, region TEXT) WITH (key = 'id', time = 'ts')");
         String select = "SELECT id, ts FROM t WHERE upper(region) = 'NORTH'";
         fixture.tables().define(table.withPlainViews(List.of(new PlainView(VIEW_ID, "v", select, List.of("t")))));
-        fixture.insert("INSERT INTO t VALUES (1, '1970-01-03', 'north'), (2, '1970-01-03', 'south'), (1, '1970-01-01', 'north')");
+        fixture.insert(
+                "INSERT INTO t VALUES (1, '1970-01-03', 'north'), (2, '1970-01-03', 'south'), (1, '1970-01-01', 'north')");
     }
 
     @AfterAll
@@ -53,7 +54,8 @@ class SealedViewsTest {
     @ParameterizedTest
     @EnumSource(SqlDialect.class)
     void comparisonsWithComputedValuesReachTheScan(SqlDialect dialect) {
-        String sql = "SELECT count(*) FROM v WHERE v.id IN (1, $1) AND ts >= date_trunc('day', TIMESTAMP '1970-01-02 10:00')";
+        String sql =
+                "SELECT count(*) FROM v WHERE v.id IN (1, $1) AND ts >= date_trunc('day', TIMESTAMP '1970-01-02 10:00')";
 
         assertThat(fixture.rows(dialect.mark(sql), READER, 2L)).containsExactly(List.of(1L));
         assertThat(fixture.tables().filters)

@@ -438,7 +438,7 @@ final class Backend {
             QueryRequest request = request(typed.sql(), typed.values(), at, deadline);
             return services.workers().await(() -> services.sql().evaluate(request, access, cancel));
         });
-        noteCut(insertion.cut());
+        noteCut(insertion.cut(), insertion.cut());
         if (insertion.rows().rowCount() > 0) {
             write(insertion.table(), insertion.rows());
         }
@@ -547,7 +547,7 @@ final class Backend {
     private SqlResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {
         SqlResult result = services.execute(request, access, cancel);
         try {
-            noteCut(result.head().cut());
+            noteCut(result.readAt(), result.head().cut());
         } catch (RuntimeException e) {
             result.close();
             throw e;
@@ -555,11 +555,12 @@ final class Backend {
         return result;
     }
 
-    private void noteCut(Token cut) {
+    /** @param shown what the caller may know of it */
+    private void noteCut(Token cut, Token shown) {
         if (session.variables().at().isEmpty() && !session.variables().readsAtDurable()) {
             session.implicit().requireUnread(cut);
         }
-        lastCut = cut.cuts().isEmpty() ? lastCut : cut;
+        lastCut = cut.cuts().isEmpty() ? lastCut : shown;
     }
 
     private Token cutFor(TransactionBlock block, List<TableDefinition> named, Deadline deadline) {
