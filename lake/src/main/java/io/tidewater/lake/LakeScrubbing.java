@@ -77,7 +77,8 @@ record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles,
         String pointer = ObjectKeys.pointer(tableId);
         ObjectStore store = versions.store().objects();
         return store.listAll(ObjectKeys.table(tableId), "", () -> deadline)
-                .allMatch(object -> object.key().equals(pointer));
+                .allMatch(object -> object.key().equals(pointer)
+                        || ObjectKeys.asCopyNote(object.key()).isPresent());
     }
 
     @Override

@@ -151,13 +151,18 @@ class UpdatesTest {
         assertThat(rows("SELECT id, n FROM " + table)).isEqualTo("[[0,%s]]".formatted(1 + sequence));
     }
 
-    @Test
-    void erasedWaitsForTheFilesOfAFailedCopy() throws IOException {
-        createCustomers("people");
-        cluster.createTable(0, "failed (id INT) WITH (partitions = 1)");
-        cluster.sql(0, "CREATE TABLE kept AS FROM people");
-        assertRefused("INSERT INTO failed REPLACE WHERE false SELECT id FROM people", "INVALID_ROW", "4 of the 4");
-        long id = cluster.send(cluster.request(0, "/v1/tables/failed"))
+    @ParameterizedTest
+    @ValueSource(strings = {"erased", "purged"})
+    void erasedWaitsForTheFilesOfAFailedCopy(String source) throws IOException {
+        String target = "failed_" + source;
+        createCustomers(source);
+        cluster.createTable(0, target + " (id INT) WITH (partitions = 1)");
+        cluster.sql(0, "CREATE TABLE kept_%s AS FROM %s".formatted(source, source));
+        assertRefused(
+                "INSERT INTO %s REPLACE WHERE false SELECT id FROM %s".formatted(target, source),
+                "INVALID_ROW",
+                "4 of the 4");
+        long id = cluster.send(cluster.request(0, "/v1/tables/" + target))
                 .ok()
                 .get("table_id")
                 .asLong();
@@ -169,9 +174,13 @@ class UpdatesTest {
                     () -> client.store().list("tables/%016x/data/".formatted(id), "", Deadline.afterMillis(60_000));
             assertThat(files.get()).hasSize(1);
 
-            String token = cluster.sql(0, "ERASE FROM people WHERE id = 1")
-                    .get("token")
+            boolean purges = source.equals("purged");
+            String token = cluster.sql(0, purges ? "FROM purged" : "ERASE FROM erased WHERE id = 1")
+                    .get("cut")
                     .asText();
+            if (purges) {
+                cluster.sql(0, "DROP TABLE purged PURGE");
+            }
             cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", "erased", "timeout_ms", 120_000))
                     .ok();
 

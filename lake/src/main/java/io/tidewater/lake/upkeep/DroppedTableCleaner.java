@@ -9,6 +9,7 @@ import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.CopyNote;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FailedDeletes;
 import io.tidewater.spi.objects.ObjectStore;
@@ -169,7 +170,9 @@ public final class DroppedTableCleaner implements AutoCloseable {
             List<String> objects = keys.stream()
                     .filter(key -> ObjectKeys.isVersioned(key)
                             || ObjectKeys.isOfDefinition(key)
-                            || ObjectKeys.asCopyNote(key).isPresent()
+                            || ObjectKeys.asCopyNote(key)
+                                    .filter(this::hasSucceeded)
+                                    .isPresent()
                             || PublishedKeys.matches(key)
                             || key.startsWith(ObjectKeys.keyDirectories(tableId)))
                     .toList();
@@ -187,6 +190,12 @@ public final class DroppedTableCleaner implements AutoCloseable {
             delete(List.of(ObjectKeys.dropped(tableId))).requireNone();
         }
         return !found.get();
+    }
+
+    /** The notes of other statements stay, since the stage {@code erased} finds their files by them. They are empty. */
+    private boolean hasSucceeded(CopyNote note) {
+        TablePlacement target = cluster.state().tables().get(note.targetId());
+        return note.isNewTable() && target != null && !StagingTables.isStaging(target.definition());
     }
 
     /** The store may have gone back to before the drop, or a backup that has the table may be on its way in. */

@@ -9,6 +9,20 @@ final class PurgedTables {
 
     /** It blocks, and is empty once no file has a row of the table. */
     static String waitingFor(NodeParts parts, long tableId) {
+        String ownFiles = waitingForOwnFiles(parts, tableId);
+        if (!ownFiles.isEmpty()) {
+            return ownFiles;
+        }
+        StrayCopies copies = new StrayCopies(parts, tableId, ScrubProtocol.PURGE);
+        String inCopies = copies.get();
+        if (inCopies.isEmpty()) {
+            copies.forget();
+        }
+        return inCopies;
+    }
+
+    /** The same, without the copies that failed statements have left among other tables' files. */
+    static String waitingForOwnFiles(NodeParts parts, long tableId) {
         boolean isGone = parts.lake().scrubbing().isGone(tableId);
         // Those that run are asked only at the end.
         String nodes = ask(

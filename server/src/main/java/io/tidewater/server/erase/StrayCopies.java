@@ -23,13 +23,17 @@ final class StrayCopies implements Supplier<String> {
     private final Deque<CopyNote> left;
 
     /** Tells this pass from others at each table's committer. */
-    private final int pass = ThreadLocalRandom.current().nextInt(ScrubProtocol.PURGE);
+    private final int pass;
 
     private boolean isStoreClean;
 
     /** The statements that had not heard of the ERASE must have ended. */
     StrayCopies(NodeParts parts, long tableId, int erasure) {
         this.parts = parts;
+        // A purged table gets no more notes, so all who wait for it, however briefly, can share one pass.
+        this.pass = erasure == ScrubProtocol.PURGE
+                ? Math.floorMod(tableId, ScrubProtocol.PURGE)
+                : ThreadLocalRandom.current().nextInt(ScrubProtocol.PURGE);
         this.notes = parts.lake().scrubbing().copiesBefore(tableId, erasure);
         this.left = new ArrayDeque<>(notes);
     }
@@ -53,7 +57,7 @@ final class StrayCopies implements Supplier<String> {
         TablePlacement target = parts.cluster().state().tables().get(note.targetId());
         if (target == null) {
             try {
-                return PurgedTables.waitingFor(parts, note.targetId());
+                return PurgedTables.waitingForOwnFiles(parts, note.targetId());
             } catch (TidewaterException e) {
                 if (e.code() != ErrorCode.NOT_FOUND) {
                     throw e;

@@ -27,7 +27,7 @@ public interface Scrubbing {
     /** Deletes the conditions of the ERASEs up to this one. */
     void deleteConditions(long tableId, int erasure);
 
-    /** Whether the store has no more of a purged table than its tombstone. */
+    /** Whether the store has no more of a purged table than its tombstone and notes of copies. */
     boolean isGone(long tableId);
 
     /** Completes when the merges that this node is running now have ended. */
