@@ -112,7 +112,7 @@ The first version made only the scaled parameter a literal. `DifferentialSqlTest
 It also took a constant for a converted one wherever no subquery could stand in for it, as `TextUses` does for parameters. A tester (a model) found within minutes that `'1.5e3'` in a lambda or a PIVOT's list became `'1500'`. A cast to TEXT now stands in, which can stand anywhere.
 
 Refusing every comparison of text with a DECIMAL would have been simpler, but stops `doc -> 'volts' > 229.5` and a string parameter that passes through a CTE. The mend costs one binding when a plan is made, if one side may be text and the other a DECIMAL.
-Tables' own columns are known by name, so that takes an alias or a computed operand, in a statement that has a DECIMAL. It was not timed. The places were found by trying 21 forms on plain DuckDB, so there may be another.
+Tables' own columns are known by name, so that takes an alias or a computed operand, in a statement that has a DECIMAL. It was not timed. The places were found by trying 21 forms on plain DuckDB, so there may be another. Any other is [now refused](bugs/text-casts-judged-by-the-plan.md).
 
 **Views of earlier releases** with one of the five refused forms went on with DuckDB's answer. Their reads are now refused as a new statement is (`FaultyViewsTest`).
 

@@ -24,3 +24,7 @@ SELECT data_type::text FROM information_schema.columns WHERE table_name IN ('doc
 SELECT {{json_agg(id ORDER BY id)|json_agg(j ORDER BY id)|jsonb_agg(b ORDER BY id)|jsonb_agg(j ->> 'fw' ORDER BY id) FILTER (WHERE id < 3)|json_agg(id) FILTER (WHERE id > 99)|json_agg(json_build_object('id', id) ORDER BY id DESC)}}::text FROM docs
 SELECT id, b FROM docs WHERE {{b @> $1|b = $1|b @> $1::jsonb}} ORDER BY id <- {"fw": "1.2"}
 SELECT {{$1::jsonb|$1::jsonb ->> 'a'|$1::json}} <- {"b":1e1, "a":2}
+REFUSED SELECT id, count(*) OVER ({{PARTITION BY|ORDER BY}} b) FROM (VALUES (1, '{"a":1,"b":5}'::jsonb), (2, '{"b":5.0,"a":1}'::jsonb)) d(id, b) ORDER BY 1
+REFUSED WITH d AS (SELECT id % 1 AS k, b FROM docs WHERE id = 1 UNION ALL SELECT 0, b FROM docs WHERE id = 9 UNION ALL SELECT 0, '5'::jsonb UNION ALL SELECT 0, '5.0'::jsonb) {{SELECT count(DISTINCT d) FROM d|SELECT count(*) FROM d GROUP BY d ORDER BY 1|SELECT count(*) FROM d x JOIN d y ON x = y}}
+FAILS SELECT {{'NaN'|'[1,]'|concat('[1,', ']')|concat('-Inf', 'inity')}}::json
+SELECT '{"a":"x,]","b":"a: nan"}'::json ->> 'a', count(d) FROM (SELECT b FROM docs) d

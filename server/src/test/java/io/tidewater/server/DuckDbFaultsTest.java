@@ -170,6 +170,30 @@ class DuckDbFaultsTest extends ClientFixture {
         assertThat(rowsOf("FROM firsts")).isEqualTo("[[7, 28]]");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1 | attributes['customer'] = 7
+            2 | to_json(attributes) ->> 'customer' = '7'
+            3 | tz - (CASE WHEN id > 0 THEN INTERVAL '1 month 1 hour' END) < TIMESTAMPTZ '2024-02-29'
+            4 | (attributes -> 'rate') = 1.234
+            """)
+    void anEraseTakesTheDeletedRowThatItsSelectGave(int number, String condition) {
+        String table = "gone_" + number;
+        rowsOf("CREATE TABLE %s (id INTEGER, attributes JSON, tz TIMESTAMPTZ) WITH (partitions = 1)".formatted(table));
+        rowsOf("""
+                INSERT INTO %s VALUES (1, '{"customer": 7, "rate": "0.00001234e5"}', '2024-03-31 00:10:00'), (2, '{"customer": 8}', NULL)
+                """.formatted(table));
+
+        for (String verb : List.of("DELETE", "ERASE")) {
+            assertThat(client.query("%s FROM %s WHERE %s".formatted(verb, table, condition))
+                            .toList()
+                            .getFirst()
+                            .get("rows"))
+                    .as(verb)
+                    .hasToString("1");
+        }
+    }
+
     @Test
     void aDeleteTakesTheMonthsOfAViewsIntervalFirst() {
         client.query("CREATE TABLE leases (id INTEGER, ends TIMESTAMPTZ)").toList();
@@ -199,6 +223,15 @@ class DuckDbFaultsTest extends ClientFixture {
             FROM (SELECT note AS k FROM bills) JOIN (SELECT 1.234 AS k) USING (k) | Cast one
             WITH RECURSIVE r(x) AS (SELECT 1.234 UNION SELECT note FROM bills, r) FROM r | Cast one
             SELECT '[0.00001234e5]'::DECIMAL(4,3)[] | by itself
+            SELECT id FROM bills WHERE CASE WHEN random() < 2 THEN note END = 1.234 | Cast one
+            SELECT TIMESTAMPTZ '2027-07-05 11:00:00 BST' | several zones
+            DELETE FROM bills WHERE tz < '2027-07-05 11:00:00 ast' | several zones
+            INSERT INTO bills (tz) VALUES ('2027-07-05 11:00:00'), ('2027-07-05 11:00:00 BST') | several zones
+            INSERT INTO bills (tz) SELECT concat(issued, ' 11:00:00 BST') FROM bills | several zones
+            SELECT concat(issued, ' 11:00:00 NST')::TIMESTAMPTZ FROM bills | several zones
+            SELECT tz = concat(issued, ' 11:00:00 BST') FROM bills | several zones
+            SELECT strptime(concat(issued, ' 11:00 BST'), '%Y-%m-%d %H:%M %Z') FROM bills | several zones
+            SELECT tz AT TIME ZONE 'BST' FROM bills | several zones
             SELECT json_transform('{"a": 0.00001234e5}', '{"a": "DECIMAL(4,3)"}') | by itself
             SELECT json_transform('{"a": "39858e-5"}', '{"a": "DECIMAL(4,3)"}') | by itself
             SELECT '[1.2e-3]'::DECIMAL(3,3)[] | by itself

@@ -198,13 +198,14 @@ class PostgresCastsTest extends PostgresFixture {
         connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyOut("COPY (SELECT INTERVAL 2 MONTH, '[1,]'::JSON) TO STDOUT", lines);
+                .copyOut("COPY (SELECT INTERVAL 2 MONTH, TRY_CAST('[1,]' AS JSON)) TO STDOUT", lines);
         assertThat(lines).hasToString("2 mons\t[1]\n");
     }
 
     @Test
     void jsonIsValidAndKeepsItsSpacesIfItWas() throws SQLException {
-        assertThat(run("SELECT '[1, 2,]'::JSON, '[1, \"ä,]\"]'::JSON")).containsExactly("[1,2]|[1, \"ä,]\"]");
+        assertThat(run("SELECT TRY_CAST('[1, 2,]' AS JSON), '[1, \"ä,]\"]'::JSON"))
+                .containsExactly("[1,2]|[1, \"ä,]\"]");
     }
 
     @Test

@@ -294,8 +294,7 @@ class PostgresDialectTest extends PostgresFixture {
         assertThat(stateOf(() -> run("SELECT to_char(true, 'x')"))).isEqualTo("42883");
         assertThat(stateOf(() -> run("SELECT site::char(3) FROM readings"))).isEqualTo("0A000");
         assertThat(failure(() -> run("SELECT format('{}', 1)")).getMessage()).contains("tidewater.dialect");
-        assertThat(failure(() -> run(
-                                "SELECT " + "substr(".repeat(40) + "site" + ", wh, wh)".repeat(40) + " FROM readings"))
+        assertThat(failure(() -> run("SELECT " + "substr(".repeat(40) + "'site'" + ", 1 + 1, 1 + 1)".repeat(40)))
                         .getMessage())
                 .contains("nested too deeply");
     }

@@ -16,6 +16,9 @@ class RaisedTranslationTest {
     private static final String QUOTIENT =
             SqlDialect.POSTGRES.mark("SELECT max((to_months(n) / n)::text) AS share FROM terms");
 
+    private static final String BAND =
+            SqlDialect.POSTGRES.mark("SELECT sum(greatest(least(kwh, 300) - 100, 0) * 0.25) / 100 AS cost FROM usage");
+
     private static InProcessCluster cluster;
     private static String cutBeforeRaise;
 
@@ -25,6 +28,9 @@ class RaisedTranslationTest {
         cluster.sql(0, "CREATE TABLE terms (n INTEGER) WITH (partitions = 1)");
         cluster.sql(0, "INSERT INTO terms VALUES (49)");
         cluster.sql(0, "CREATE MATERIALIZED VIEW earlier AS " + QUOTIENT);
+        cluster.sql(0, "CREATE TABLE usage (kwh DOUBLE) WITH (partitions = 1)");
+        cluster.sql(0, "INSERT INTO usage VALUES (200), (400)");
+        cluster.sql(0, "CREATE MATERIALIZED VIEW band AS " + BAND);
         cluster.sql(0, "CREATE TABLE gone (n INTEGER) WITH (partitions = 1)");
         cluster.sql(0, "INSERT INTO gone VALUES (49)");
         cluster.sql(0, "CREATE MATERIALIZED VIEW of_gone AS " + QUOTIENT.replace("terms", "gone"));
@@ -54,6 +60,11 @@ class RaisedTranslationTest {
         for (int node = 0; node < InProcessCluster.NODES; node++) {
             assertThat(cluster.sql(node, "FROM earlier").toString()).contains("1 mon");
         }
+    }
+
+    @Test
+    void aViewOfAFormulaOfFloatsOutlivesTheRaise() {
+        assertThat(cluster.sql(0, "FROM band").get("rows")).hasToString("[[0.75]]");
     }
 
     @Test

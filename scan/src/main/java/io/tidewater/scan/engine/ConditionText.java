@@ -27,7 +27,7 @@ record ConditionText(String sql) {
     private static final Set<String> PLAIN = Set.of("""
             ( ) , = != < <= > >= + - * / // % || ~~ !~~ ~~* !~~*
             TRY CAST TRY_CAST AS AND OR NOT IS NULL DISTINCT FROM BETWEEN CASE WHEN THEN ELSE END COALESCE true false
-            BOOLEAN TINYINT SMALLINT INTEGER BIGINT HUGEINT REAL FLOAT DOUBLE DECIMAL TEXT VARCHAR BLOB UUID
+            BOOLEAN TINYINT SMALLINT INTEGER BIGINT HUGEINT REAL FLOAT DOUBLE DECIMAL TEXT VARCHAR JSON BLOB UUID
             DATE TIMESTAMP TIMESTAMPTZ WITH TIME ZONE INTERVAL
             "abs" "trunc" "lower" "upper" "length" "starts_with" "from_hex" "row" "year" "month" "day" "hour" "minute"
             "to_years" "to_months" "to_weeks" "to_days" "to_hours" "to_minutes" "to_seconds"

@@ -35,7 +35,10 @@ final class Aliases {
     }
 
     Expr item(int index) {
-        return values.get(index).orElseThrow(NotPushable::new);
+        return values.get(index)
+                .orElseThrow(() -> written.get(index).value().nodes().count() > MAX_NODES
+                        ? new NotPushable("one of its columns has too long a formula; divide it among several")
+                        : new NotPushable());
     }
 
     Expr groupKey(Expr key) {

@@ -468,7 +468,10 @@ final class BlockPlanner {
     }
 
     private String add(Read read) {
-        context.reads().add(read);
+        // A subquery that stands in several places has the same reads in each.
+        if (!context.reads().contains(read)) {
+            context.reads().add(read);
+        }
         context.binder().declare(read.input(), read.columns());
         return read.input();
     }

@@ -180,11 +180,13 @@ public final class DeletePlan {
         Expr condition = resolved(withoutSubqueries)
                 .orElseThrow(() -> SqlErrors.invalid(
                         "The condition must name its columns, and cannot have random functions or lambdas"));
-        String predicate = predicateOf(condition);
+        Expr guarded = guarded(condition);
+        String predicate = predicateOf(guarded);
         requireRoomFor(predicate.length());
         return new ClosedCondition(
                 statement.with(allOf(table, condition)),
                 predicate,
+                SqlPrinter.print(Guards.trueIfUndecided(overFields(guarded))),
                 condition
                         .nodes(Expr.Name.class)
                         .map(name -> fieldOf(name).fieldId())
@@ -193,12 +195,25 @@ public final class DeletePlan {
                 formOf(condition));
     }
 
+    private Expr guarded(Expr condition) {
+        Binder binder = new Binder(types.engine(), 0, List.of(), types.deadline());
+        binder.declare(table.name(), source.columns());
+        Query rows = ValueGuards.apply(allOf(table, condition), List.of(source), binder);
+        return Objects.requireNonNull(((Select) rows.body()).where());
+    }
+
     private String predicateOf(Expr condition) {
-        return SqlPrinter.print(Guards.neverFailing(condition.rewrite(node -> node instanceof Expr.Name name
-                ? Expr.Cast.of(
-                        Expr.Name.of(Deletion.nameOf(fieldOf(name).fieldId())),
-                        fieldOf(name).type().toString())
-                : node)));
+        return SqlPrinter.print(Guards.neverFailing(overFields(condition)));
+    }
+
+    /** Each column has the type that a SELECT sees. Any other name is a guard's own. */
+    private Expr overFields(Expr condition) {
+        return condition.rewrite(node ->
+                node instanceof Expr.Name name && name.path().size() == 2
+                        ? Expr.Cast.of(
+                                Expr.Name.of(Deletion.nameOf(fieldOf(name).fieldId())),
+                                fieldOf(name).sqlType())
+                        : node);
     }
 
     /** Empty unless it depends on its row alone, once it has the parameters' values. */

@@ -34,6 +34,7 @@ final class Dialects {
             boolean isDescribed,
             boolean isShown,
             boolean isStored,
+            boolean copiesOperands,
             int featureLevel,
             Consumer<Query> binding)
             implements Translator.Catalog {
@@ -84,13 +85,14 @@ final class Dialects {
                 isDescribed,
                 true,
                 false,
+                false,
                 featureLevel,
                 binding);
         return translator.translate(statement.query(), statement.dialect(), catalog, targets, deadline);
     }
 
     /** A materialized view's SELECT, confined. */
-    Query definition(TableDefinition table, ViewDefinition view, Deadline deadline) {
+    Query definition(TableDefinition table, ViewDefinition view, boolean copiesOperands, Deadline deadline) {
         SqlDialect dialect = SqlDialect.of(view.sql());
         if (dialect == SqlDialect.DUCKDB) {
             Query written = FunctionAllowlist.apply(parser.parseView(view.sql(), deadline), dialect);
@@ -98,7 +100,7 @@ final class Dialects {
                 return written;
             }
         }
-        Translator.Defined defined = defined(table, view, deadline);
+        Translator.Defined defined = defined(table, view, copiesOperands, deadline);
         return translator
                 .translate(defined.query(), dialect, defined.catalog(), List.of(), deadline)
                 .query();
@@ -109,12 +111,13 @@ final class Dialects {
             case Source.Table table -> stored(table.fields());
             case Source.View view
             when SqlDialect.of(view.definition().sql()) == SqlDialect.POSTGRES ->
-                defined(view.table(), view.definition(), deadline);
+                defined(view.table(), view.definition(), false, deadline);
             default -> new Translator.Stored(source.columns(), Set.of());
         };
     }
 
-    private Translator.Defined defined(TableDefinition table, ViewDefinition view, Deadline deadline) {
+    private Translator.Defined defined(
+            TableDefinition table, ViewDefinition view, boolean copiesOperands, Deadline deadline) {
         Query written = FunctionAllowlist.apply(parser.parseView(view.sql(), deadline), SqlDialect.of(view.sql()));
         Relation.Table named = ViewCompiler.tableOf(written);
         Relation rows =
@@ -138,6 +141,7 @@ final class Dialects {
                         false,
                         false,
                         isStored,
+                        copiesOperands,
                         Objects.requireNonNullElse(view.featureLevel(), Build.FIRST_LEVEL),
                         binding));
     }

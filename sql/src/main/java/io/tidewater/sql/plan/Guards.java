@@ -3,6 +3,8 @@ package io.tidewater.sql.plan;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,53 @@ final class Guards {
      */
     static Expr neverFailing(Expr condition) {
         return Operator.TRY.of(Expr.Cast.of(guarded(condition), "BOOLEAN"));
+    }
+
+    /** True wherever the condition is, and wherever a part of it fails that could have made it so. */
+    static Expr trueIfUndecided(Expr condition) {
+        return mayBe(condition, true);
+    }
+
+    private static Expr mayBe(Expr node, boolean wanted) {
+        if (Exprs.isOperation(node, Operator.NOT)) {
+            return mayBe(node.children().getFirst(), !wanted);
+        }
+        if (isJunction(node)) {
+            // TRY passes on the errors of some functions, so those come last, in an order that DuckDB keeps.
+            boolean needsAll = Exprs.isOperation(node, Operator.AND) == wanted;
+            List<Expr> parts = new ArrayList<>();
+            node.children().stream()
+                    .sorted(Comparator.comparing(child -> child.contains(Expr.Call.class::isInstance)))
+                    .map(child -> mayBe(child, wanted))
+                    .forEach(test ->
+                            parts.addAll(List.of(needsAll ? Operator.NOT.of(test) : test, Expr.Literal.of(!needsAll))));
+            parts.add(Expr.Literal.of(needsAll));
+            return new Expr.Operation(Operator.CASE, parts);
+        }
+        List<Expr> reasons = new ArrayList<>();
+        Expr test = Expr.Cast.of(withGuardedLists(node, reasons), "BOOLEAN");
+        reasons.add(Operator.COALESCE.of(
+                Operator.TRY.of(Operator.NOT_DISTINCT_FROM.of(test, Expr.Literal.of(wanted))), Expr.Literal.of(true)));
+        return reasons.size() == 1 ? reasons.getFirst() : new Expr.Operation(Operator.OR, reasons);
+    }
+
+    /** @param failures is given a test for each failure that the result hides */
+    private static Expr withGuardedLists(Expr given, List<Expr> failures) {
+        if (Exprs.isOperation(given, Operator.TRY)) {
+            return given;
+        }
+        Expr node = given.mapChildren(child -> withGuardedLists(child, failures));
+        if (node instanceof Expr.Operation(Operator operator, List<Expr> operands)
+                && (operator == Operator.IN || operator == Operator.NOT_IN)) {
+            List<Expr> list = operands.subList(1, operands.size());
+            failureOf(operands.getFirst(), list)
+                    .ifPresent(fails -> failures.addAll(List.of(
+                            fails, Operator.IS_NULL.of(Operator.TRY.of(Operator.IS_NULL.of(operands.getFirst()))))));
+            return withGuardedValue(operator, operands.getFirst(), list);
+        }
+        return Exprs.isCall(node, "error")
+                ? RareFaults.failingIf(Expr.Literal.of(true), "error", Expr.Literal.NULL)
+                : node;
     }
 
     private static Expr guarded(Expr given) {
@@ -44,17 +93,23 @@ final class Guards {
      * to the list's type, so the value is made NULL wherever comparing it with that type would fail.
      */
     private static Expr withGuardedValue(Operator operator, Expr value, List<Expr> list) {
-        Expr key = value;
-        if (namesColumn(value) && list.stream().noneMatch(Guards::namesColumn)) {
-            Map<Object, Expr> byType = new LinkedHashMap<>();
-            list.forEach(constant -> byType.putIfAbsent(typeKeyOf(constant), constant));
-            Expr ofListType = new Expr.Operation(Operator.COALESCE, List.copyOf(byType.values()));
-            Expr tried = Operator.TRY.of(value);
-            Expr fails = Operator.IS_NULL.of(Operator.TRY.of(Operator.DISTINCT_FROM.of(tried, ofListType)));
-            key = Operator.CASE.of(fails, Expr.Literal.NULL, tried);
-        }
+        Expr key = failureOf(value, list)
+                .<Expr>map(fails -> Operator.CASE.of(fails, Expr.Literal.NULL, Operator.TRY.of(value)))
+                .orElse(value);
         return new Expr.Operation(
                 operator, Stream.concat(Stream.of(key), list.stream()).toList());
+    }
+
+    /** Empty unless the list may become a join. */
+    private static Optional<Expr> failureOf(Expr value, List<Expr> list) {
+        if (!namesColumn(value) || list.stream().anyMatch(Guards::namesColumn)) {
+            return Optional.empty();
+        }
+        Map<Object, Expr> byType = new LinkedHashMap<>();
+        list.forEach(constant -> byType.putIfAbsent(typeKeyOf(constant), constant));
+        Expr ofListType = new Expr.Operation(Operator.COALESCE, List.copyOf(byType.values()));
+        return Optional.of(
+                Operator.IS_NULL.of(Operator.TRY.of(Operator.DISTINCT_FROM.of(Operator.TRY.of(value), ofListType))));
     }
 
     /** Constants with equal keys have the same type. */

@@ -7,6 +7,7 @@ import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.sql.postgres.Translator;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
@@ -54,6 +55,7 @@ public final class ParsedSelect {
     private final boolean makesRows;
     private final boolean hasScaledText;
     private final IntervalCalls intervalCalls;
+    private final boolean pivotsEstimate;
     private final boolean remembered;
     private final List<String> postgresTypes;
     private final Map<Integer, String> parameterTypes = new HashMap<>();
@@ -107,6 +109,12 @@ public final class ParsedSelect {
         makesRows = query.allNodes().anyMatch(TextParameters::makesRow);
         hasScaledText = query.allNodes().anyMatch(ScaledText::is);
         intervalCalls = IntervalCalls.in(query);
+        pivotsEstimate = query.blocks()
+                .flatMap(block -> block.body() instanceof Select select
+                        ? select.from().nodes(Relation.Pivot.class)
+                        : Stream.empty())
+                .flatMap(pivot -> pivot.aggregates().stream())
+                .anyMatch(value -> value.value().contains(node -> Exprs.isCall(node, "approx_quantile")));
         query.blocks().forEach(this::findShapingParameters);
     }
 
@@ -126,6 +134,7 @@ public final class ParsedSelect {
         makesRows = original.makesRows;
         hasScaledText = original.hasScaledText;
         intervalCalls = IntervalCalls.NONE;
+        pivotsEstimate = false;
         this.remembered = remembered;
     }
 
@@ -202,11 +211,12 @@ public final class ParsedSelect {
         return plainViews;
     }
 
-    /** Whether it or any of its plain views is in PostgreSQL's dialect, or may have {@link IntervalCalls}. */
+    /** Whether it or any of its plain views is in PostgreSQL's dialect, may have {@link IntervalCalls}, or pivots an estimate. */
     boolean needsTranslation(Collection<Source> sources) {
         return dialect == SqlDialect.POSTGRES
                 || viewDialects.containsValue(SqlDialect.POSTGRES)
-                || intervalCalls.arePossible(sources);
+                || intervalCalls.arePossible(sources)
+                || pivotsEstimate;
     }
 
     /** The same statement in DuckDB's dialect. */
@@ -314,10 +324,8 @@ public final class ParsedSelect {
                                 .toList());
             case Select select -> select.withFrom(renameFrom(select.from(), visible, isClosed));
         };
-        return new Query(ctes, body, block.orderBy(), block.limit())
-                .mapExpressions(expr -> expr.rewrite(node -> node instanceof Expr.Subquery subquery
-                        ? subquery.withQuery(rename(subquery.query(), visible, false))
-                        : node));
+        return RepeatedSubqueries.map(
+                new Query(ctes, body, block.orderBy(), block.limit()), inner -> rename(inner, visible, false));
     }
 
     private String nextCteName() {

@@ -321,13 +321,11 @@ public final class Planner {
         List<ResultColumn> columns =
                 shape.statement().withPostgresTypes(binder.describe(query).columns());
         shape.statement().clockWords().refuseMade(query, columns, binder);
-        TextBesideDecimals texts = new TextBesideDecimals(RepeatedKeys.apply(query, binder), sources.values());
-        Query stepwise =
-                RareFaults.apply(MixedIntervals.applyByType(texts.mend(binder), sources.values(), binder), binder);
-        texts.refuseOthers(stepwise, arguments, new BoundTypes(engine, parser, asDeclared(sources), deadline));
-        Query filtered = InnerFilters.apply(LateConversions.apply(stepwise, sources, binder), sources)
-                .rewriteExpressions(Planner::narrowExists);
-        Query mended = FaultyExpressions.apply(FaultyCollations.apply(FaultyBlocks.apply(filtered)));
+        Query mended = ValueGuards.apply(RepeatedKeys.apply(query, binder), sources.values(), binder, typed -> {
+            TextCasts.judge(typed, arguments, new BoundTypes(engine, parser, asDeclared(sources), deadline));
+            return FaultyBlocks.apply(InnerFilters.apply(LateConversions.apply(typed, sources, binder), sources)
+                    .rewriteExpressions(Planner::narrowExists));
+        });
         return new Bound(FaultyJoins.apply(mended), sources, columns, binder);
     }
 

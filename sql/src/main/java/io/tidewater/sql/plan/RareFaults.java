@@ -82,6 +82,25 @@ final class RareFaults {
                         : mend(node));
     }
 
+    /** The patch of a NULL is the whole result, with its null members. */
+    static Query withPatchesOfNull(Query query) {
+        return rewrite(query, node -> {
+            if (!Exprs.isCall(node, "json_merge_patch") || node.contains(Functions::isVolatile)) {
+                return node;
+            }
+            List<Expr> arguments = node.children();
+            Expr merged = arguments.getFirst();
+            for (int place = 1; place < arguments.size(); place++) {
+                Expr patch = arguments.get(place);
+                merged = Operator.CASE.of(
+                        Operator.IS_NULL.of(arguments.get(place - 1)),
+                        Call.of("json", patch),
+                        Call.of("json_merge_patch", merged, patch));
+            }
+            return merged;
+        });
+    }
+
     private static Query rewrite(Query query, UnaryOperator<Expr> change) {
         return query.rewrite(block -> FaultyExpressions.rewriteKeepingNames(block, change));
     }

@@ -11,9 +11,12 @@ import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,6 +28,9 @@ final class RepeatedKeys {
     private final Select select;
     private final List<Query.Cte> ctes;
     private final Binder binder;
+
+    /** By each spelling of a key, the one that is left. */
+    private final Map<Expr, Expr> kept = new HashMap<>();
 
     private RepeatedKeys(Select select, List<Query.Cte> ctes, Binder binder) {
         this.select = select;
@@ -39,7 +45,15 @@ final class RepeatedKeys {
             }
             List<Query.Cte> ctes =
                     Stream.concat(outer.stream(), block.ctes().stream()).toList();
-            return block.withBody(new RepeatedKeys(select, ctes, binder).merged());
+            RepeatedKeys keys = new RepeatedKeys(select, ctes, binder);
+            Query merged = block.withBody(keys.merged());
+            return keys.kept.isEmpty()
+                    ? merged
+                    : FaultyExpressions.rewriteKeepingNames(
+                            merged,
+                            node -> Exprs.isOperation(node, Operator.GROUPING)
+                                    ? node.mapChildren(key -> keys.kept.getOrDefault(key, key))
+                                    : node);
         });
     }
 
@@ -65,6 +79,12 @@ final class RepeatedKeys {
                         .min(Comparator.comparing(key -> aliased(key).isEmpty()))
                         .orElseThrow())
                 .toList();
+        for (int index = 0; index < meanings.size(); index++) {
+            Expr key = keys.get(distinct.indexOf(meanings.get(index)));
+            if (!(key instanceof Expr.Literal)) {
+                kept.put(groupBy.keys().get(index), key);
+            }
+        }
         List<List<Integer>> sets = groupBy.sets().stream()
                 .map(set -> set.stream()
                         .map(meanings::get)
@@ -92,7 +112,7 @@ final class RepeatedKeys {
                     : aliased(key).filter(_ -> !isSure || isNoColumn(key)).orElse(key);
             // A constant may be a place, and each call of a random function is a key of its own.
             boolean isOpen = meaning instanceof Expr.Literal || meaning.contains(Functions::isVolatile);
-            meanings.add((isOpen ? key : meaning).rewrite(RepeatedKeys::folded));
+            meanings.add((isOpen ? key : meaning).rewrite(node -> folded(node, this::isRelation)));
             meanings.getLast()
                     .nodes(Expr.Name.class)
                     .filter(name -> name.path().size() == 1)
@@ -126,8 +146,7 @@ final class RepeatedKeys {
     private Optional<Expr> bare(Expr node) {
         return node instanceof Expr.Name(List<String> path)
                         && path.size() == 2
-                        && Scope.visible(select.from()).stream()
-                                .anyMatch(relation -> Identifiers.same(relation.aliasName(), path.getFirst()))
+                        && isRelation(path.getFirst())
                         && select.from()
                                 .nodes(Relation.Join.class)
                                 .allMatch(join -> join.using().isEmpty() && join.match() != Relation.Join.Match.NATURAL)
@@ -135,9 +154,19 @@ final class RepeatedKeys {
                 : Optional.empty();
     }
 
-    private static Expr folded(Expr node) {
-        return node instanceof Expr.Name(List<String> path)
-                ? new Expr.Name(path.stream().map(Identifiers::fold).toList())
-                : node;
+    /** A column's name in lower case. What follows it may be a key of JSON, whose case counts. */
+    static Expr folded(Expr node, Predicate<String> isRelation) {
+        if (!(node instanceof Expr.Name(List<String> path))) {
+            return node;
+        }
+        int columnEnd = path.size() > 1 && isRelation.test(path.getFirst()) ? 2 : 1;
+        return new Expr.Name(Stream.concat(
+                        path.stream().limit(columnEnd).map(Identifiers::fold),
+                        path.stream().skip(columnEnd))
+                .toList());
+    }
+
+    private boolean isRelation(String name) {
+        return Scope.visible(select.from()).stream().anyMatch(relation -> Identifiers.same(relation.aliasName(), name));
     }
 }

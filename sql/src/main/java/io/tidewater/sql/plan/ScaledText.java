@@ -40,7 +40,15 @@ public final class ScaledText {
     private static final int DEFAULT_WIDTH = 18;
     private static final int DEFAULT_SCALE = 3;
 
+    private static final String MAY_LOSE =
+            "Text with an exponent could lose digits here. Cast each such value to DECIMAL by itself";
+
     private ScaledText() {}
+
+    /** Whether it is a constant that only {@link #plain(Expr)} and {@link #checked} have. */
+    static boolean marksGuard(String constant) {
+        return constant.equals(IN_SQL) || constant.equals(MAY_LOSE);
+    }
 
     /** Whether a parameter's value or a node of a statement is such text. */
     static boolean is(@Nullable Object value) {
@@ -168,10 +176,7 @@ public final class ScaledText {
         // Zeros after the point count against the DECIMAL's digits too, although a positive exponent takes them away.
         Expr tooSmall = has(value, "(^|[^\\d_.])[0_]*\\.0[0_]*[1-9][\\d_]*[eE]\\+?\\d");
         Expr mayLose = Operator.OR.of(tooLong, Operator.OR.of(tooLarge, tooSmall));
-        return RareFaults.failingIf(
-                Operator.AND.of(condition, isText(value), mayLose),
-                "Text with an exponent could lose digits here. Cast each such value to DECIMAL by itself",
-                value);
+        return RareFaults.failingIf(Operator.AND.of(condition, isText(value), mayLose), MAY_LOSE, value);
     }
 
     private static Expr has(Expr value, String pattern) {

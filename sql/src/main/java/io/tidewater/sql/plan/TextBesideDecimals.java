@@ -1,6 +1,5 @@
 package io.tidewater.sql.plan;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
@@ -11,8 +10,6 @@ import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
-import io.tidewater.sql.tree.SqlErrors;
-import io.tidewater.sql.tree.SqlPrinter;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Keeps the digits of {@link ScaledText} in a row's value that DuckDB makes a DECIMAL unasked, as in {@code note = 1.5}. Names and
- * constants rule that out for most statements, so DuckDB is asked only about the others.
+ * constants rule that out for most statements, so DuckDB is asked only about the others. What is not mended here, {@link TextCasts} refuses.
  */
 final class TextBesideDecimals {
     private static final Pattern TEXT = Pattern.compile("(?i)text|char|string|json");
@@ -84,39 +81,19 @@ final class TextBesideDecimals {
         return new TypedRewrite(this::typedOperands, BOTH, this::withPlainText).applyIfAny(query, candidates, binder);
     }
 
-    /** For the conversions that no expression holds. The mended query has no other of a bare column. */
-    void refuseOthers(Query mended, Arguments arguments, BoundTypes types) {
-        if (hasDecimals && query.blocks().anyMatch(this::mayConvertColumns)) {
-            Query filled = mended.rewriteExpressions(
-                    node -> node instanceof Expr.Parameter parameter ? arguments.literal(parameter) : node);
-            if (types.planOf(SqlPrinter.print(types.withoutTables(filled)))
-                    .filter(TextBesideDecimals::convertsColumn)
-                    .isPresent()) {
-                throw SqlErrors.invalid("Text would become a DECIMAL here, which can drop digits. Cast one of the two");
-            }
-        }
-    }
-
-    private boolean mayConvertColumns(Query block) {
-        Predicate<String> mayBeBoth = name -> mayBeText(Expr.Name.of(name)) && mayBeDecimal(Expr.Name.of(name));
-        return block.ctes().stream().anyMatch(Query.Cte::recursive)
-                || (block.body() instanceof Select select
-                        && select.from()
-                                .nodes()
-                                .anyMatch(from -> from instanceof Relation.Pivot
-                                        || (from instanceof Relation.Join join
-                                                && (join.match() == Relation.Join.Match.NATURAL
-                                                        || join.using().stream().anyMatch(mayBeBoth)))));
-    }
-
-    private static boolean convertsColumn(JsonNode node) {
-        return (node.path("type").asText().equals("OPERATOR_CAST")
-                        && node.at("/return_type/id").asText().equals("DECIMAL")
-                        && node.at("/children/0/return_type/id").asText().equals("VARCHAR")
-                        && (node.at("/children/0/type").asText().matches("BOUND(_COLUMN)?_REF")
-                                || ScaledText.is(
-                                        node.at("/children/0/value/value").asText())))
-                || node.valueStream().anyMatch(TextBesideDecimals::convertsColumn);
+    /** False if it names nothing that could be text, or nothing that could be a DECIMAL. */
+    boolean mayHaveBoth() {
+        boolean namesAll = mixesColumns
+                || query.blocks()
+                        .flatMap(block -> block.body() instanceof Select select
+                                ? select.from().nodes(Relation.Join.class)
+                                : Stream.empty())
+                        .anyMatch(join -> join.match() == Relation.Join.Match.NATURAL
+                                || !join.using().isEmpty());
+        return hasDecimals
+                && (namesAll
+                        || (query.allNodes().anyMatch(this::mayBeText)
+                                && query.allNodes().anyMatch(this::mayBeDecimal)));
     }
 
     /** Those that DuckDB brings to one type, even if that takes text to a number. It orders only JSON in that way. */
@@ -185,7 +162,7 @@ final class TextBesideDecimals {
     }
 
     /** {@link ScaledText#settle} has seen to parameters, and to the constants that a bound plan shows. */
-    private boolean mayBeText(Expr value) {
+    boolean mayBeText(Expr value) {
         return switch (value) {
             case Expr.Literal _, Expr.Parameter _ -> ScaledText.is(value);
             case Expr.Cast cast -> TEXT.matcher(cast.type()).find();

@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Checks that a SELECT can be kept up to date from partial rows, and splits it. Any thread may call, and it blocks. */
@@ -35,6 +36,7 @@ public final class ViewCompiler {
 
     private static final int JSON_LEVEL = 7;
     private static final int GUARDED_LEVEL = 7;
+    private static final int NAMED_ONCE_LEVEL = 8;
     private static final int CACHED_PLANS = 1024;
 
     private final Engine engine;
@@ -79,8 +81,27 @@ public final class ViewCompiler {
         return SqlErrors.invalid("The materialized view %s must be dropped and made again: %s", view.name(), reason);
     }
 
+    /** The order of a view's states follows its translation's form, so an earlier view keeps that, unless it never compiled in it. */
     private ViewPlan split(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        Query written = dialects.definition(table, view, deadline);
+        if (levelOf(view) < NAMED_ONCE_LEVEL) {
+            try {
+                return split(table, view, true, deadline);
+            } catch (NotPushable | TidewaterException e) {
+                if (!table.views().contains(view)
+                        || (e instanceof TidewaterException failure && failure.code() != ErrorCode.INVALID_SQL)) {
+                    throw e;
+                }
+            }
+        }
+        return split(table, view, false, deadline);
+    }
+
+    private static int levelOf(ViewDefinition view) {
+        return Objects.requireNonNullElse(view.featureLevel(), Build.FIRST_LEVEL);
+    }
+
+    private ViewPlan split(TableDefinition table, ViewDefinition view, boolean copiesOperands, Deadline deadline) {
+        Query written = dialects.definition(table, view, copiesOperands, deadline);
         Relation.Table named = tableOf(written);
         String alias = named.alias().orNamed(named.name()).name();
         Relation.Table rows = Relation.Table.of(INPUT, alias);
@@ -107,11 +128,15 @@ public final class ViewCompiler {
         NotPushable.unless(!types.dependsOnDay(block), "it " + BoundTypes.DEPENDS_ON_DAY);
 
         // An earlier view goes on as it began, since nodes of two releases may make its pieces.
-        if (Objects.requireNonNullElse(view.featureLevel(), Build.FIRST_LEVEL) >= GUARDED_LEVEL) {
-            block = ScaledText.settle(block, List.of(), new Arguments(List.of(), 0, Instant.EPOCH), types, List.of());
-            block = new TextBesideDecimals(block, List.of(source)).mend(binder);
-            block = FaultyExpressions.apply(FaultyCollations.apply(
-                    RareFaults.apply(MixedIntervals.applyByType(block, List.of(source), binder), binder)));
+        if (levelOf(view) >= GUARDED_LEVEL) {
+            Arguments none = new Arguments(List.of(), 0, Instant.EPOCH);
+            block = ScaledText.settle(block, List.of(), none, types, List.of());
+            if (levelOf(view) >= NAMED_ONCE_LEVEL) {
+                block = ValueGuards.apply(block, List.of(source), binder);
+                TextCasts.judge(block, none, types);
+            } else {
+                block = ValueGuards.asAtLevel7(block, List.of(source), binder, UnaryOperator.identity());
+            }
             select = (Select) block.body();
         }
 
@@ -120,7 +145,7 @@ public final class ViewCompiler {
         NotPushable.unless(!aggregation.hasGroupingSets(), "it cannot have ROLLUP, CUBE or GROUPING SETS");
         Expr where =
                 Exprs.mapNullable(select.where(), expr -> scope.resolveAll(expr).orElseThrow(NotPushable::new));
-        if (Objects.requireNonNullElse(view.featureLevel(), Build.FIRST_LEVEL) < JSON_LEVEL) {
+        if (levelOf(view) < JSON_LEVEL) {
             NotPushable.unless(
                     binder.describe(aggregation.partials().inOwnTypes(select.from())).columns().stream()
                             .noneMatch(ResultColumn::json),

@@ -85,6 +85,11 @@ record BareNames(Terms terms) {
                 .forEach(_ -> terms.refuse("A function's alias as a value", "name its column"));
     }
 
+    /** None unless the name stands for a whole row. */
+    static List<Column> fieldsOf(Expr.Name name, Namespace names) {
+        return isBare(name, names) ? rowOf(name, names) : List.of();
+    }
+
     private static boolean isBare(Expr.Name name, Namespace names) {
         return name.path().size() == 1 && names.lookUp(name.path()).get().isEmpty();
     }

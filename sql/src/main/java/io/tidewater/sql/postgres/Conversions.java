@@ -72,6 +72,7 @@ final class Conversions {
                                         terms.string(target == TypeKind.BOOL ? "BOOLEAN" : target.name()))
                                 : value,
                         type);
+            case JSON -> terms.cast(new JsonbRules(terms).beforeJson(value), type);
             case ARRAY -> {
                 if (type.matches("(?i)(decimal|numeric)\\[]")) {
                     // Its elements keep their scales if they have any.

@@ -15,6 +15,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,7 +42,10 @@ final class Expressions {
     private final Conversions conversions;
     private final CallRules calls;
     private final OperationRules operations;
-    private final IdentityHashMap<Namespace, List<Expr>> groupKeys = new IdentityHashMap<>();
+    private final LazyConditions lazyConditions;
+    private final Set<Expr> translatedKeys = new HashSet<>();
+
+    private final IdentityHashMap<Namespace, GroupKeys> groupKeys = new IdentityHashMap<>();
     private final Set<Expr> subscripted = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Expr> wholeKeys = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Expr> choosers = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -53,12 +58,16 @@ final class Expressions {
         conversions = new Conversions(terms);
         calls = new CallRules(terms);
         operations = new OperationRules(terms);
+        lazyConditions = new LazyConditions(terms, node -> !translatedKeys.isEmpty() && translatedKeys.contains(node));
     }
 
     /** A whole item of a SELECT. */
     Term item(Expr expr, Namespace names) {
         if (rewrites && Exprs.isCall(expr, "regexp_matches")) {
             throw SqlErrors.notAsInPostgres("regexp_matches", "use ~, or substring(text FROM pattern)");
+        }
+        if (rewrites && terms.mayHaveJsonb() && expr instanceof Expr.Name) {
+            requireNoJsonbIn(expr, names);
         }
         return translate(expr, names);
     }
@@ -99,6 +108,7 @@ final class Expressions {
         Expr expr = rewrites ? qualified(RespelledCalls.of(written), names) : written;
         if (rewrites) {
             noteWholeRows(expr, names);
+            requireNoRowOfJsonb(expr, names);
             Optional<Term> whole = new BareNames(terms)
                     .nullTest(expr, names)
                     .or(() -> new SingleDraws(terms, this::translate).translate(expr, names));
@@ -144,18 +154,30 @@ final class Expressions {
             }
             case Expr.Star _ ->
                 Term.of(expr.mapChildren(child -> translate(child, names).expr()), Term.NO_TYPE);
-            case Expr.Subquery subquery -> subquery(subquery, names);
-            default -> {
-                Term term = compound(rewrites ? regrouped(expr, names) : expr, names, rewrites);
-                if (term.floatForms() != null && isGroupKey(expr, names)) {
-                    // What is computed from a key must hold the key's very expression.
-                    term.checking(null);
+            case Expr.Subquery subquery -> {
+                Term term = subquery(subquery, names);
+                if (rewrites && isGroupKey(expr, names)) {
+                    translatedKeys.add(term.expr());
                 }
-                yield term.digits() != null && isGroupKey(expr, names)
-                        ? term.withoutDigits()
-                        : term.losingScaleIf(() -> isGroupKey(expr, names));
+                yield term;
+            }
+            default -> {
+                if (rewrites && !filters.contains(expr) && isGroupKey(expr, names)) {
+                    yield groupKey(expr, names);
+                }
+                yield compound(rewrites ? regrouped(expr, names) : expr, names, rewrites);
             }
         };
+    }
+
+    /** It has one spelling wherever it stands, and what is computed from it holds that very expression. */
+    private Term groupKey(Expr key, Namespace names) {
+        // In a copy, no part counts as a condition that chooses rows.
+        Term term = compound(regrouped(key.rewrite(UnaryOperator.identity()), names), names, true);
+
+        translatedKeys.add(term.expr());
+        term.checking(null);
+        return term.digits() != null ? term.withoutDigits() : term.losingScaleIf(() -> true);
     }
 
     /** DuckDB's parser takes all that follows {@code ->} for the key. PostgreSQL reads {@code doc -> 'a' ->> 'b'} from the left. */
@@ -184,19 +206,37 @@ final class Expressions {
     }
 
     private boolean isGroupKey(Expr expr, Namespace names) {
-        return groupKeys.getOrDefault(names, List.of()).stream()
-                .anyMatch(key -> unqualified(key).equals(unqualified(expr)));
+        return groupKeys.getOrDefault(names, GroupKeys.NONE).has(expr);
     }
 
     /** Equal numbers may have different digits, so a column that makes groups has none. */
     private Optional<Term> digitColumn(Expr.Name name, Namespace names, Predicate<Term> lacksScale) {
-        Expr bare = unqualified(name);
+
         return names.inFrom(name.path())
                 .filter(column -> column.value().origin() != null && lacksScale.test(column.value()))
-                .filter(_ -> groupKeys.getOrDefault(names, List.of()).stream()
-                        .noneMatch(key -> unqualified(key).contains(bare::equals)))
+                .filter(_ -> !groupKeys.getOrDefault(names, GroupKeys.NONE).read(name))
                 .flatMap(column ->
                         Optional.ofNullable(column.value().origin()).map(origin -> origin.digitsIn(column.relation())));
+    }
+
+    /** Whatever looks at a whole row, other than to count it or to test it for null, would go by its JSON's spelling. */
+    private void requireNoRowOfJsonb(Expr use, Namespace names) {
+        boolean looks = !(use instanceof Expr.Call call && call.name().equals("count") && !call.distinct())
+                && !Exprs.isOperation(use, Operator.IS_NULL)
+                && !Exprs.isOperation(use, Operator.IS_NOT_NULL);
+        if (terms.mayHaveJsonb() && looks) {
+            use.children().forEach(child -> requireNoJsonbIn(child, names));
+        }
+    }
+
+    /** Does nothing unless the expression is a whole row. */
+    void requireNoJsonbIn(Expr row, Namespace names) {
+        List<Namespace.Column> fields = switch (row) {
+            case Expr.Name name -> BareNames.fieldsOf(name, names);
+            case Expr.Star star -> star.relation().isEmpty() ? names.from() : names.columnsOfNearest(star.relation());
+            default -> List.of();
+        };
+        new JsonbRules(terms).requireNone("A whole row", fields.stream().map(Namespace.Column::value));
     }
 
     private static void noteWholeRows(Expr expr, Namespace names) {
@@ -210,19 +250,10 @@ final class Expressions {
     }
 
     /** What a block computes from a group key must start from that key's DECIMAL, and not from its {@link Term#digits}. */
-    void noteGroupKeys(Select select, Namespace names) {
-        List<Expr> keys = new ArrayList<>(select.groupBy().keys());
-        List<Item> items = select.items();
-        for (Expr key : select.groupBy().keys()) {
-            Exprs.ordinal(key, items.size())
-                    .ifPresent(place -> keys.add(items.get(place).value()));
-            items.stream()
-                    .filter(item -> key instanceof Expr.Name(List<String> path)
-                            && Identifiers.same(item.name(), path.getLast()))
-                    .forEach(item -> keys.add(item.value()));
-        }
-        if (select.groupBy().all()) {
-            items.forEach(item -> keys.add(item.value()));
+    void noteGroupKeys(Query query, Select select, Namespace names) {
+        GroupKeys keys = new GroupKeys(select);
+        if (rewrites) {
+            keys.requireVisibleIn(query, terms);
         }
         groupKeys.put(names, keys);
     }
@@ -245,11 +276,6 @@ final class Expressions {
 
     private static boolean isJunction(Expr expr) {
         return Exprs.isOperation(expr, Operator.AND) || Exprs.isOperation(expr, Operator.OR);
-    }
-
-    private static Expr unqualified(Expr expr) {
-        return expr.rewrite(node ->
-                node instanceof Expr.Name(List<String> path) ? Expr.Name.of(Identifiers.fold(path.getLast())) : node);
     }
 
     /** Whether a sort key is sure to have no nulls. */
@@ -408,8 +434,8 @@ final class Expressions {
             return operations.among(Operator.IN, operands, true);
         }
         if (isRewritten && isJunction(expr)) {
-            boolean choosesRows = filters.contains(expr) || (choosers.contains(expr) && !isGroupKey(expr, names));
-            return new LazyConditions(terms).junction(((Expr.Operation) expr).operator(), operands, choosesRows);
+            boolean choosesRows = filters.contains(expr) || choosers.contains(expr);
+            return lazyConditions.junction(((Expr.Operation) expr).operator(), operands, choosesRows);
         }
         if (expr.children().stream().anyMatch(Expressions::isLambda)) {
             return terms.over(rebuilt, operands);
@@ -478,8 +504,11 @@ final class Expressions {
                         WindowFrames.withTypedBounds(window, operands, terms),
                         terms,
                         typed -> calls.translate((Expr.Window) withChildren(window, typed), typed));
-            case Expr.Operation operation -> operations.translate(operation.operator(), operands);
-            case Expr.Collate _ -> terms.over(expr, operands);
+            case Expr.Operation operation ->
+                operations.translate(
+                        operation.operator(),
+                        operation.operator() == Operator.CASE ? lazyConditions.branches(operands) : operands);
+            case Expr.Collate _, Expr.Let _ -> terms.over(expr, operands);
             case Expr.Name _, Expr.Positional _, Expr.Literal _, Expr.Parameter _, Expr.Star _, Expr.Subquery _ ->
                 throw new IllegalStateException("It has no operands: " + expr);
         };

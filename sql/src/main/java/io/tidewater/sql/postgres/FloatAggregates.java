@@ -25,6 +25,7 @@ record FloatAggregates(Terms terms) {
         List<Term> arguments = operands.subList(0, call.arguments().size());
         TypeKind kind = Terms.common(arguments);
         if (!terms.checksValues()
+                || terms.isInPivot()
                 || (kind != TypeKind.FLOAT4 && kind != TypeKind.FLOAT8)
                 || !(arguments.size() == 1 ? OF_ONE : OF_TWO)
                         .matcher(call.name())
@@ -79,24 +80,28 @@ record FloatAggregates(Terms terms) {
     private Term ofOne(Term value, List<Term> arguments, BiFunction<String, List<Term>, Term> over) {
         if (!(arguments.getFirst().expr() instanceof Expr.Name)) {
             // DuckDB computes a formula anew for each aggregate.
-            return terms.fill(
-                    CHECKED.formatted("NOT isfinite($1) AND isfinite($2)", OVERFLOW),
+            return failingIf(
+                    "NOT isfinite($1) AND isfinite($2)",
                     value,
                     over.apply("max", List.of(terms.fill("abs($1)", arguments))));
         }
-        return terms.fill(
-                CHECKED.formatted("NOT isfinite($1) AND isfinite($2) AND isfinite($3)", OVERFLOW),
+        return failingIf(
+                "NOT isfinite($1) AND isfinite($2) AND isfinite($3)",
                 value,
                 over.apply("min", arguments),
                 over.apply("max", arguments));
+    }
+
+    private Term failingIf(String test, Term... aggregates) {
+        return new NamedOnce(terms).fill(CHECKED.formatted(test, OVERFLOW), List.of(aggregates));
     }
 
     /** PostgreSQL keeps the same sums for all of these. A product with zero is zero only for a finite number. */
     private Term ofTwo(Term value, List<Term> arguments, BiFunction<String, List<Term>, Term> over) {
         List<Term> doubles =
                 arguments.stream().map(each -> terms.cast(each, "DOUBLE")).toList();
-        return terms.fill(
-                CHECKED.formatted("NOT (isfinite($2) AND isfinite($3)) AND $4 = 0", OVERFLOW),
+        return failingIf(
+                "NOT (isfinite($2) AND isfinite($3)) AND $4 = 0",
                 value,
                 over.apply("regr_sxx", doubles),
                 over.apply("regr_syy", doubles),

@@ -27,8 +27,11 @@ record FloatChecks(Terms terms) {
 
     private static final Pattern MAY_BE_TINY = Pattern.compile("[eE]-\\d\\d|0{30}");
 
-    /** The test names its formula three times, so tests within tests must end somewhere. */
-    private static final int MAX_TESTED_NODES = 1_000;
+    /** The test names its formula several times, so a longer one is always computed step by step. */
+    private static final int MAX_TESTED_NODES = 120;
+
+    /** The formula's own size, up to which it is tested if {@link Terms#copiesOperands}. */
+    private static final int MAX_COPIED_NODES = 1_000;
 
     /** @param rule translates the call for some operands */
     Term translate(Expr.Call call, List<Term> operands, Function<List<Term>, Term> rule) {
@@ -49,16 +52,17 @@ record FloatChecks(Terms terms) {
             return rule.apply(operands);
         }
         Term stepwise = stepwise(call.name(), operands, type).withKind(plain::kind);
-        if (!Terms.mayRepeat(plain) || plain.traits().nodes() > MAX_TESTED_NODES) {
+        if (!Terms.mayRepeat(plain) || terms.isInPivot() || plain.traits().nodes() > MAX_COPIED_NODES) {
             return stepwise;
         }
         underflowOf(call.name(), plain, parts).ifPresent(underflows::add);
         Term isSuspect = underflows.stream()
                 .reduce(terms.fill("NOT isfinite($1)", plain), (one, other) -> terms.fill("$1 OR $2", one, other));
-        return terms.fill("CASE WHEN $3 THEN $2 ELSE $1 END", plain, stepwise, isSuspect)
-                .withType(plain.sqlType())
-                .withKind(plain::kind)
-                .checking(new Forms(plain, stepwise, underflows));
+        Term tested = terms.fill("CASE WHEN $3 THEN $2 ELSE $1 END", plain, stepwise, isSuspect);
+        if (!terms.copiesOperands() && tested.traits().nodes() > MAX_TESTED_NODES) {
+            return stepwise;
+        }
+        return tested.withType(plain.sqlType()).withKind(plain::kind).checking(new Forms(plain, stepwise, underflows));
     }
 
     private Optional<Term> underflowOf(String name, Term result, List<Term> operands) {

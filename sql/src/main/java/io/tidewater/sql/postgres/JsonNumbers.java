@@ -4,7 +4,9 @@ import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Builds and reads JSON so that each number keeps its spelling, as in PostgreSQL. DuckDB's JSON functions pass a fraction through a
@@ -17,7 +19,20 @@ final class JsonNumbers {
      * @param repeatsKey whether an object around it has the key that leads to it twice. DuckDB takes the first value, and PostgreSQL the last
      * @param last like {@code marked}, but by way of the last values, and always JSON
      */
-    record Part(Term plain, Term marked, Term repeatsKey, Term last) {}
+    private record Forms(Term plain, Term marked, Term repeatsKey, Term last) {}
+
+    private record Step(Term key, UnaryOperator<Term> take) {}
+
+    /** The way from a whole document to a part of it. */
+    static final class Part {
+        private final Term document;
+        private final List<Step> steps;
+
+        private Part(Term document, List<Step> steps) {
+            this.document = document;
+            this.steps = steps;
+        }
+    }
 
     /** Starts a string that stands for a number. Unicode reserves this code point for a program's own use. */
     private static final String MARK = "\uFDD0";
@@ -91,19 +106,33 @@ final class JsonNumbers {
         if (document.kind() != TypeKind.JSON) {
             return step.apply(document);
         }
-        Part outer = document.jsonPart();
+        Part outer = Objects.requireNonNullElseGet(document.jsonPart(), () -> new Part(document, List.of()));
+        List<Step> steps = Stream.concat(outer.steps.stream(), Stream.of(new Step(key, step)))
+                .toList();
+        Term value =
+                new NamedOnce(terms).apply(List.of(outer.document), whole -> valueOf(formsOf(whole.getFirst(), steps)));
+        return value.kind() == TypeKind.JSON ? value.asJsonPart(new Part(outer.document, steps)) : value;
+    }
 
-        Part part = outer == null
-                ? new Part(
-                        step.apply(document),
-                        step.apply(marked(document)),
-                        repeatsKey(document, key),
-                        lastOf(marked(withoutMarks(document)), key))
-                : new Part(
-                        step.apply(outer.plain()),
-                        step.apply(outer.marked()),
-                        terms.fill("$1 OR $2", outer.repeatsKey(), repeatsKey(outer.plain(), key)),
-                        lastOf(outer.last(), key));
+    private Forms formsOf(Term document, List<Step> steps) {
+        Term key = steps.getLast().key();
+        UnaryOperator<Term> step = steps.getLast().take();
+        if (steps.size() == 1) {
+            return new Forms(
+                    step.apply(document),
+                    step.apply(marked(document)),
+                    repeatsKey(document, key),
+                    lastOf(marked(withoutMarks(document)), key));
+        }
+        Forms outer = formsOf(document, steps.subList(0, steps.size() - 1));
+        return new Forms(
+                step.apply(outer.plain()),
+                step.apply(outer.marked()),
+                terms.fill("$1 OR $2", outer.repeatsKey(), repeatsKey(outer.plain(), key)),
+                lastOf(outer.last(), key));
+    }
+
+    private Term valueOf(Forms part) {
         // Marking is slow, so it is left to the parts that show a fraction, an exponent or a 0 that may have had a
         // sign.
         Term text = terms.fill(
@@ -117,20 +146,20 @@ final class JsonNumbers {
                 terms.string("\"?" + MARK + "([-+.\\w]*)\"?"),
                 part.repeatsKey(),
                 part.plain().kind() == TypeKind.JSON ? part.last() : terms.fill("$1 ->> '$'", part.last()));
-        return part.plain().kind() == TypeKind.JSON ? terms.cast(text, "JSON").asJsonPart(part) : text;
+        return part.plain().kind() == TypeKind.JSON ? terms.cast(text, "JSON") : text;
     }
 
     private Term lastOf(Term document, Term key) {
         String member = "json_extract($1, '$.*')[-list_position(list_reverse(json_keys($1)), CAST($2 AS TEXT))]";
         String element = "json_extract($1, $2)";
-        return terms.fill(
-                key.kind().isWhole()
-                        ? element
-                        : key.string() != null || key.kind() == TypeKind.TEXT
-                                ? member
-                                : "coalesce(%s, %s)".formatted(member, element),
-                document,
-                key);
+        return new NamedOnce(terms)
+                .fill(
+                        key.kind().isWhole()
+                                ? element
+                                : key.string() != null || key.kind() == TypeKind.TEXT
+                                        ? member
+                                        : "coalesce(%s, %s)".formatted(member, element),
+                        List.of(document, key));
     }
 
     private Term withoutMarks(Term document) {
@@ -141,10 +170,10 @@ final class JsonNumbers {
     }
 
     private Term repeatsKey(Term object, Term key) {
-        return terms.fill(
-                "list_position($1, $2) + list_position(list_reverse($1), $2) <= len($1)",
-                terms.fill("json_keys($1)", object),
-                terms.cast(key, "TEXT"));
+        return new NamedOnce(terms)
+                .fill(
+                        "list_position($1, $2) + list_position(list_reverse($1), $2) <= len($1)",
+                        List.of(terms.fill("json_keys($1)", object), terms.cast(key, "TEXT")));
     }
 
     /** The added last number lets each match start where the one before ended, and so never inside a string. */

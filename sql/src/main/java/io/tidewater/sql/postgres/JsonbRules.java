@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
  * {@code pg_jsonb}. Every use that is not listed here or in {@code overloads.txt} is refused.
  */
 record JsonbRules(Terms terms) {
+    private static final Pattern LAX = Pattern.compile("(?i)(^|[\\[:,])\\s*-?(nan|inf)|,\\s*[\\]}]");
     private static final String PREFIX = "jsonb:";
     private static final String ADVICE = "take its fields with ->>, or cast it to json or text";
 
@@ -67,6 +69,21 @@ record JsonbRules(Terms terms) {
         };
     }
 
+    /** DuckDB's cast to JSON also takes NaN and a comma before a bracket, so text that may have those is read as a {@code jsonb} first. */
+    Term beforeJson(Term value) {
+        String string = value.string();
+        boolean mayBeLax = string == null
+                ? value.kind() == TypeKind.TEXT
+                : LAX.matcher(string).find();
+        return mayBeLax && terms.checksValues() && !terms.copiesOperands() && !terms.findsTypes()
+                ? terms.failingIf(
+                        value,
+                        "CASE WHEN regexp_matches($1, '%s') THEN pg_jsonb('spelled', $1, '') IS NULL END"
+                                .formatted(LAX.pattern()),
+                        "The text is no JSON")
+                : value;
+    }
+
     /** The value from which PostgreSQL's other casts make the same of a {@code jsonb}. */
     Term beforeCast(Term value, TypeKind target) {
         if (target.isNumber()) {
@@ -106,7 +123,8 @@ record JsonbRules(Terms terms) {
     }
 
     private Term chosen(Expr.Call call, List<Term> operands, Function<List<Term>, Term> rule) {
-        if (call.distinct() || call.arguments().size() > 2 || isAmong(operands.subList(1, operands.size()))) {
+        List<Term> compared = operands.subList(Math.min(1, call.arguments().size()), operands.size());
+        if (call.distinct() || call.arguments().size() > 2 || isAmong(compared)) {
             throw refusal("This form of " + call.name());
         }
         return call.name().equals("count")

@@ -9,13 +9,15 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
  * Keeps the right side of an AND or OR from failing on rows that its left side has decided, as in {@code x > 0 AND ln(x) > 1}. DuckDB
  * skips those rows only where a condition chooses rows. Where it is a value, all its operands are computed.
  */
-record LazyConditions(Terms terms) {
+record LazyConditions(Terms terms, Predicate<Expr> isGroupKey) {
     private static final Set<String> NEVER_FAIL = Set.of("""
             ~~ !~~ ~~* !~~* like_escape not_like_escape ilike_escape not_ilike_escape regexp_matches regexp_full_match
             length lower upper replace trim left right starts_with sign date_part date_trunc isfinite json_valid
@@ -49,20 +51,20 @@ record LazyConditions(Terms terms) {
         List<Term> operands = new ArrayList<>();
         List<Term> deciders = new ArrayList<>();
         int needed = 0;
-        for (Term operand : choosesRows && operator == Operator.AND ? guardsFirst(given) : given) {
+        List<Term> apart =
+                given.stream().map(operand -> keptApart(operand, operator)).toList();
+        for (Term operand : choosesRows && operator == Operator.AND ? guardsFirst(apart) : apart) {
             boolean isGuarded = !deciders.isEmpty() && terms.checksValues() && mayFail(operand.expr());
             needed = isGuarded ? deciders.size() : needed;
             operands.add(
                     isGuarded
-                            ? withLazyKey(
+                            ? withLazyKeys(
                                     operand,
                                     deciders.stream()
                                             .filter(decider -> !choosesRows || Functions.isPerRow(decider.expr()))
                                             .toList())
                             : operand);
-            if (!operand.traits().isVolatile()
-                    && operand.traits().nodes() <= MAX_REPEATED_NODES
-                    && !operand.expr().contains(node -> Functions.is(node, Functions.Kind.EXPANDING))) {
+            if (mayDecide(operand)) {
                 Term last = operands.getLast();
                 deciders.add(operator == Operator.AND ? terms.operation(Operator.NOT, List.of(last)) : last);
             }
@@ -75,6 +77,13 @@ record LazyConditions(Terms terms) {
                 .withKind(TypeKind.BOOL);
     }
 
+    /** DuckDB merges an AND with an AND around it, and would then not find a key of GROUP BY. */
+    private Term keptApart(Term operand, Operator around) {
+        return Exprs.isOperation(operand.expr(), around) && isGroupKey.test(operand.expr()) && !terms.copiesOperands()
+                ? terms.cast(operand, "BOOLEAN")
+                : operand;
+    }
+
     /** PostgreSQL tests a WHERE's cheapest conditions first, so there a guard may stand last. */
     private List<Term> guardsFirst(List<Term> conditions) {
         return terms.checksValues()
@@ -84,24 +93,75 @@ record LazyConditions(Terms terms) {
                 : conditions;
     }
 
+    /** The operands of a CASE, in which no IN computes its key for a row that takes another branch. */
+    List<Term> branches(List<Term> given) {
+        if (!terms.checksValues() || terms.copiesOperands()) {
+            return given;
+        }
+        List<Term> operands = new ArrayList<>();
+        List<Term> deciders = new ArrayList<>();
+        for (Term operand : given) {
+            boolean isResult = operands.size() % 2 == 1;
+            if (isResult && mayDecide(operands.getLast())) {
+                Term condition = operands.getLast();
+                deciders.add(terms.fill("CAST($1 AS BOOLEAN) IS NOT TRUE", condition));
+                operands.add(withLazyKeys(operand, deciders));
+                deciders.set(deciders.size() - 1, condition);
+            } else {
+                operands.add(withLazyKeys(operand, deciders));
+            }
+        }
+        return operands;
+    }
+
+    private static boolean mayDecide(Term condition) {
+        return !condition.traits().isVolatile()
+                && condition.traits().nodes() <= MAX_REPEATED_NODES
+                && !condition.expr().contains(node -> Functions.is(node, Functions.Kind.EXPANDING));
+    }
+
     /** DuckDB makes a join of an IN with a subquery or a long list, and computes its key for every row, even within a CASE. */
-    private Term withLazyKey(Term test, List<Term> deciders) {
-        Expr expr = test.expr();
-        boolean isNegated = Exprs.isOperation(expr, Operator.NOT);
-        Expr among = isNegated ? expr.children().getFirst() : expr;
-        boolean isJoined = among instanceof Expr.Subquery subquery
-                ? subquery.value() != null
-                : (Exprs.isOperation(among, Operator.IN) || Exprs.isOperation(among, Operator.NOT_IN))
-                        && among.children().size() > MIN_JOINED_ITEMS;
-        if (!isJoined || deciders.isEmpty() || !mayFail(among.children().getFirst())) {
+    private Term withLazyKeys(Term test, List<Term> deciders) {
+        if (deciders.isEmpty()) {
             return test;
         }
-        Term key =
-                unless(deciders, Expr.Literal.NULL, terms.over(among.children().getFirst(), List.of()));
-        Iterator<Expr> first = List.of(key.expr()).iterator();
-        Expr changed = among.mapChildren(child -> first.hasNext() ? first.next() : child);
-        return terms.over(isNegated ? Operator.NOT.of(changed) : changed, List.of(key))
-                .withType("BOOLEAN");
+        List<Term> keys = new ArrayList<>();
+        Expr changed = withLazyKeys(test.expr(), deciders, keys);
+        return keys.isEmpty()
+                ? test
+                : terms.over(changed, keys).withType(test.sqlType()).withKind(test::kind);
+    }
+
+    private Expr withLazyKeys(Expr node, List<Term> deciders, List<Term> keys) {
+        if (isThereBefore(node)) {
+            return node;
+        }
+        boolean isJoined = node instanceof Expr.Subquery subquery
+                ? subquery.value() != null
+                : (Exprs.isOperation(node, Operator.IN) || Exprs.isOperation(node, Operator.NOT_IN))
+                        && node.children().size() > MIN_JOINED_ITEMS;
+        if (!isJoined) {
+            return terms.copiesOperands() && !Exprs.isOperation(node, Operator.NOT)
+                    ? node
+                    : node.mapChildren(child -> withLazyKeys(child, deciders, keys));
+        }
+        UnaryOperator<Expr> lazy = value -> {
+            if (isThereBefore(value) || !mayFail(value)) {
+                return value;
+            }
+            keys.add(unless(deciders, Expr.Literal.NULL, terms.over(value, List.of())));
+            return keys.getLast().expr();
+        };
+        // Only a row that is written out is compared field by field. In any other, NULL equals NULL.
+        Expr key = node.children().getFirst();
+        Iterator<Expr> first = List.of(Exprs.isCall(key, "row") ? key.mapChildren(lazy) : lazy.apply(key))
+                .iterator();
+        return node.mapChildren(child -> first.hasNext() ? first.next() : child);
+    }
+
+    /** Such a value must also keep its spelling, by which DuckDB finds it. */
+    private boolean isThereBefore(Expr node) {
+        return Functions.isAggregate(node) || node instanceof Expr.Window || isGroupKey.test(node);
     }
 
     private Term unless(List<Term> deciders, Expr.Literal decided, Term otherwise) {

@@ -6,6 +6,7 @@ import io.tidewater.sql.tree.Operator;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -163,11 +164,16 @@ final class OperationRules {
         // DuckDB takes minutes over thousands of comparisons, and its own IN takes two nulls for equal.
         Term any;
         if (list.size() <= (isFilter ? MAX_SPELLED_FILTER_ROWS : MAX_SPELLED_ROWS)) {
-            any = all(
+            Function<List<Term>, Term> spelled = fields -> all(
                     Operator.OR,
                     list.stream()
-                            .map(row -> compare(Operator.EQUAL, value, row))
+                            .map(row -> compare(Operator.EQUAL, value.asRowOf(fields), row))
                             .toList());
+            any = value.fields().stream()
+                            .allMatch(field ->
+                                    field.digits() == null && field.fields().isEmpty())
+                    ? new NamedOnce(terms).apply(value.fields(), spelled)
+                    : spelled.apply(value.fields());
         } else {
             List<Term> tests = Stream.concat(
                             value.fields().stream(),
@@ -178,8 +184,9 @@ final class OperationRules {
                                                     || field.expr().equals(Expr.Literal.NULL))))
                     .map(field -> terms.operation(Operator.IS_NULL, List.of(field)))
                     .toList();
-            String withNull =
-                    isFilter ? "NULL" : "pg_error('A null is not supported with so long a list of rows; use EXISTS')";
+            String withNull = isFilter
+                    ? "NULL"
+                    : "pg_error('A null is not supported with so long a list of rows; use EXISTS') IS NULL";
             any = terms.fill(
                     "CASE WHEN $1 THEN %s ELSE $2 END".formatted(withNull),
                     all(Operator.OR, tests),
@@ -236,7 +243,7 @@ final class OperationRules {
                     && terms.require(operands.getFirst()) == TypeKind.ARRAY) {
                 Term whole =
                         place.kind().isNumber() && !place.kind().isWhole() ? conversions.cast(place, "INTEGER") : place;
-                changed.set(index, terms.fill("CASE WHEN $1 < 0 THEN 0 ELSE $1 END", whole));
+                changed.set(index, new NamedOnce(terms).fill("CASE WHEN $1 < 0 THEN 0 ELSE $1 END", List.of(whole)));
             }
         }
         return terms.operation(operator, changed);

@@ -60,7 +60,7 @@ final class Overloads {
                                             name,
                                             operands.stream().map(Term::expr).toArray(Expr[]::new)),
                                     operands)
-                            : terms.fill(text.replace("NAME", name), operands);
+                            : new NamedOnce(terms).fill(text.replace("NAME", name), operands);
                     return overload.gives() == null ? term : term.withKind(overload.gives());
                 });
     }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Translates one PIVOT or UNPIVOT. Each of its values may have only one aggregate, and an average of intervals takes several. So a window
+ * Translates one PIVOT or UNPIVOT. Each of its values may have only one aggregate, and an average of intervals or numerics takes several. So a window
  * over each cell's rows computes that in the source.
  */
 final class PivotTranslator {
@@ -21,6 +21,7 @@ final class PivotTranslator {
     private final Expressions expressions;
     private final Namespace names;
     private final List<Item> averages = new ArrayList<>();
+    private final List<Column> averageColumns = new ArrayList<>();
 
     /** @param names has the source's columns */
     PivotTranslator(Terms terms, Expressions expressions, Namespace names) {
@@ -31,8 +32,8 @@ final class PivotTranslator {
 
     /** The source is translated already. */
     SelectTranslator.From translate(Relation.Pivot pivot, Relation source) {
-        Relation.Pivot own = (Relation.Pivot) pivot.mapExpressions(expr -> expressions
-                .translate(expr.rewrite(node -> withAverageInSource(node, pivot)), withAverages())
+        Relation.Pivot own = (Relation.Pivot) pivot.mapExpressions(expr -> terms.inPivot(() ->
+                        expressions.translate(expr.rewrite(node -> withAverageInSource(node, pivot)), withAverages()))
                 .expr());
         List<Item> values = new ArrayList<>();
         for (Item value : own.aggregates()) {
@@ -40,8 +41,7 @@ final class PivotTranslator {
             // Several values are told apart by their text.
             boolean losesName = own.aggregates().size() > 1
                     && value.name().isEmpty()
-                    && !value.value().equals(written)
-                    && written.contains(node -> Intervals.mayBeWrong(node) && isInterval(node));
+                    && !value.value().equals(written);
             values.add(
                     losesName
                             ? new Item(value.value(), new BoundColumns(terms).labelOf(written, names.from()))
@@ -58,15 +58,14 @@ final class PivotTranslator {
     }
 
     private Expr withAverageInSource(Expr node, Relation.Pivot pivot) {
-        if (!(node instanceof Expr.Call call
-                && Functions.isAggregate(call)
-                && Intervals.mayBeWrong(call)
-                && isInterval(call))) {
+        if (!(node instanceof Expr.Call call && Functions.isAggregate(call) && takesSeveral(call))) {
             return node;
         }
         Expr window = new Expr.Window(call, "", keysOfCell(pivot), List.of(), Expr.Frame.DEFAULT);
         String name = "pivot average " + averages.size();
-        averages.add(new Item(expressions.translate(window, names).expr(), name));
+        Term average = expressions.translate(window, names);
+        averages.add(new Item(average.expr(), name));
+        averageColumns.add(new Column(name, average.referredToAs(Expr.Name.of(name), true)));
         // A PIVOT groups by the columns that it does not name.
         Expr named = Expr.Call.of(
                 "row",
@@ -75,8 +74,15 @@ final class PivotTranslator {
         return Expr.Call.of("arg_min", Expr.Name.of(name), Expr.Call.of("typeof", named));
     }
 
-    private boolean isInterval(Expr expr) {
-        return expressions.translate(expr, names).kind() == TypeKind.INTERVAL;
+    /** The planner limits an estimate by the greatest value. */
+    private boolean takesSeveral(Expr.Call call) {
+        return call.name().equals("approx_quantile")
+                || terms.inPivot(() -> expressions.translate(call, names))
+                                .expr()
+                                .nodes()
+                                .filter(Functions::isAggregate)
+                                .count()
+                        > 1;
     }
 
     private List<Expr> keysOfCell(Relation.Pivot pivot) {
@@ -100,8 +106,7 @@ final class PivotTranslator {
     }
 
     private List<Column> sourceColumns() {
-        return Stream.concat(names.from().stream(), averages.stream().map(item -> Column.of(item.name(), "INTERVAL")))
-                .toList();
+        return Stream.concat(names.from().stream(), averageColumns.stream()).toList();
     }
 
     private static Relation with(Relation.Pivot pivot, Relation source, List<Item> values) {

@@ -186,7 +186,7 @@ final class SelectTranslator {
         Namespace names = new Namespace(from.columns(), outer);
         Select select = dialect == SqlDialect.POSTGRES ? withNamesAsMeant(query, written, names) : written;
         expressions.noteLabels(query, select, names);
-        expressions.noteGroupKeys(select, names);
+        expressions.noteGroupKeys(query, select, names);
         Exprs.conjuncts(select.where()).forEach(expressions::noteFilter);
         Stream.of(select.where(), select.having(), select.qualify()).forEach(expressions::noteChooser);
         List<Item> items = new ArrayList<>();
@@ -227,6 +227,7 @@ final class SelectTranslator {
         List<Expr> keys = new ArrayList<>(select.groupBy().keys());
         query.orderBy().forEach(key -> keys.add(key.value()));
         keys.addAll(Objects.requireNonNullElse(select.distinctOn(), List.of()));
+        keys.forEach(key -> expressions.requireNoJsonbIn(key, names));
         if (List.of().equals(select.distinctOn())
                 || select.groupBy().all()
                 || keys.stream().anyMatch(SelectTranslator::hasStar)) {

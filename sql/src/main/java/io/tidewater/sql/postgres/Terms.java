@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,8 @@ final class Terms {
     private boolean mayHaveJsonb;
     private boolean hasSecondPlan;
     private boolean mayUseLambdas = true;
+    private boolean copiesOperands;
+    private boolean isInPivot;
 
     /** The binder gives no columns for a query that is invalid. */
     Terms(
@@ -111,6 +114,30 @@ final class Terms {
     /** Whether the statement is planned again if it fails on a value. A materialized view's definition is not. */
     boolean hasSecondPlan() {
         return statement == null ? hasSecondPlan : statement.hasSecondPlan();
+    }
+
+    void noteCopiedOperands() {
+        copiesOperands = true;
+    }
+
+    /** See {@link Translator.Catalog#copiesOperands}. */
+    boolean copiesOperands() {
+        return statement == null ? copiesOperands : statement.copiesOperands();
+    }
+
+    /** Translates a PIVOT's value, which can name only one aggregate, once. PostgreSQL has no PIVOT, so its checks of aggregates are left out. */
+    Term inPivot(Supplier<Term> translation) {
+        boolean before = isInPivot;
+        isInPivot = true;
+        try {
+            return translation.get();
+        } finally {
+            isInPivot = before;
+        }
+    }
+
+    boolean isInPivot() {
+        return isInPivot;
     }
 
     void noteJsonb() {
@@ -282,9 +309,12 @@ final class Terms {
 
     /** The same value, but it fails if the test, a template, is true of it. */
     Term failingIf(Term value, String test, String message) {
+        if (isInPivot && Functions.hasAggregate(value.expr())) {
+            return value;
+        }
         String checked = "CASE WHEN CASE WHEN %s THEN pg_error('%s') END IS NULL THEN $1 END".formatted(test, message);
         String once = "list_transform([$1], lambda checked: %s)[1]".formatted(checked.replace("$1", "checked"));
-        return fill(mayRepeat(value) ? checked : once, value)
+        return (mayRepeat(value) ? new NamedOnce(this).fill(checked, List.of(value)) : fill(once, value))
                 .withType(value.sqlType())
                 .withKind(value::kind);
     }

@@ -61,6 +61,9 @@ public final class Translator {
         /** Whether the query defines a materialized view that exists already. */
         boolean isStored();
 
+        /** Whether long operands are copied, as the pieces of a materialized view from before feature level 8 expect. */
+        boolean copiesOperands();
+
         /** The translation calls only functions that all nodes of this level have. */
         int featureLevel();
 
@@ -140,6 +143,9 @@ public final class Translator {
                 catalog.featureLevel());
         if (catalog.isShown()) {
             terms.noteSecondPlan();
+        }
+        if (catalog.copiesOperands()) {
+            terms.noteCopiedOperands();
         }
         if (hasJsonb(query, catalog)) {
             terms.noteJsonb();

@@ -2,6 +2,7 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.sql.plan.AmbiguousZones;
 import io.tidewater.sql.plan.ScaledText;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Operator;
@@ -24,6 +25,9 @@ final class InsertCasts {
 
     /** A DECIMAL with places takes the digits that print a float, as in a write. DuckDB would multiply the float, and so add noise to it. */
     static Expr byDigits(Expr value, ColumnType type) {
+        if (type.kind() == ColumnType.Kind.TIMESTAMPTZ && value instanceof Expr.Positional) {
+            return plain(AmbiguousZones.refusedIn(value), type);
+        }
         // A result's column is converted outside the plan, and so without its guards.
         Expr checked = type.kind() == ColumnType.Kind.DECIMAL && value instanceof Expr.Positional
                 ? ScaledText.plainIfText(value)

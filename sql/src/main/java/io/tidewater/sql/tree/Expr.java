@@ -101,6 +101,28 @@ public sealed interface Expr {
         }
     }
 
+    /**
+     * A formula that names one value several times, and has it computed once. Walks see only the value.
+     *
+     * @param body has nothing but {@link #VALUE}, constants and functions of one row
+     */
+    record Let(Expr value, Expr body) implements Expr {
+        public static final Name VALUE = Name.of("~value");
+
+        /** Whether the formula can be a body. */
+        public static boolean takes(Expr body) {
+            return body.nodes()
+                    .allMatch(node -> node instanceof Name
+                            ? node.equals(VALUE)
+                            : !(node instanceof Parameter) && Functions.isPerRowItself(node));
+        }
+
+        @Override
+        public Expr mapChildren(UnaryOperator<Expr> change) {
+            return new Let(change.apply(value), body);
+        }
+    }
+
     record Collate(Expr value, String collation) implements Expr {
         @Override
         public Expr mapChildren(UnaryOperator<Expr> change) {

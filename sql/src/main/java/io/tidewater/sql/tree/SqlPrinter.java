@@ -179,6 +179,14 @@ public final class SqlPrinter {
                         .text(" COLLATE ")
                         .name(collate.collation())
                         .text(")");
+            case Expr.Let(Expr value, Expr body) ->
+                expr(Expr.Call.of(
+                        "list_extract",
+                        Expr.Call.of(
+                                "list_transform",
+                                Expr.Call.of("list_value", value),
+                                Operator.LAMBDA.of(Expr.Let.VALUE, body)),
+                        Expr.Literal.of(1)));
             case Expr.Operation operation -> operation(operation.operator(), operation.operands());
             case Expr.Call call -> isOperator(call) ? operator(call) : call(call, "");
             case Expr.Window window -> window(window);

@@ -1,0 +1,149 @@
+"""Tidewater's rewrites of SQL, judged by the statement as it was written: in a query, a DELETE, an ERASE and a view.
+
+TIDEWATER_SEEDS=1000:5000 runs other seeds.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+import psycopg
+import pytest
+from conftest import Cluster
+from random_rewrites import COLUMNS, RandomRewrites, definitions, rows_of
+from test_postgres_dialect import RefusedError, ask, checked, port, real
+from test_random_queries import SEEDS, PlainDuck, Rows, by_client, by_wire, compare
+
+from tidewater import Client
+
+__all__ = ["port", "real"]
+
+EDIT_SEEDS = SEEDS[: len(SEEDS) // 25]
+
+Run = Callable[[str], Rows]
+
+
+@pytest.fixture(scope="module")
+def own(cluster: Cluster) -> Iterator[Client]:
+    with Client(cluster.urls, timeout=120) as client:
+        for sql in definitions():
+            client.query(sql)
+        yield client
+
+
+@pytest.fixture(scope="module")
+def postgres(own: Client, real: psycopg.Connection) -> psycopg.Connection:
+    for sql in ["SET jit = off", *definitions()]:
+        ask(real, sql)
+    return real
+
+
+@pytest.fixture(scope="module")
+def duck(own: Client, tmp_path_factory: pytest.TempPathFactory) -> PlainDuck:
+    plain = PlainDuck(str(tmp_path_factory.mktemp("duckdb")))
+    for sql in definitions():
+        plain.run(sql)
+    return plain
+
+
+def fill_doomed(run: Run) -> None:
+    run("DROP TABLE IF EXISTS rw_doomed")
+    run(f"CREATE TABLE rw_doomed ({COLUMNS})")
+    run(f"INSERT INTO rw_doomed VALUES {rows_of('rw_rows')}")
+
+
+def left_by_delete(run: Run) -> Run:
+    def left(condition: str) -> Rows:
+        fill_doomed(run)
+        run(f"DELETE FROM rw_doomed t WHERE {condition}")
+        return run("SELECT id FROM rw_doomed")
+
+    return left
+
+
+def counted_by_erase(port: psycopg.Connection, dialect: str) -> Run:
+    """All rows are deleted first, so that only the ERASE's own reading of the condition counts."""
+
+    def counted(condition: str) -> Rows:
+        run = by_wire(port)
+        fill_doomed(run)
+        run("DELETE FROM rw_doomed")
+        run(f"SET tidewater.dialect = '{dialect}'")
+        try:
+            answer = checked(port.pgconn.exec_(f"ERASE FROM rw_doomed t WHERE {condition}".encode()))
+            return Counter([((answer.command_status or b"").decode().removeprefix("ERASE "),)])
+        finally:
+            run("RESET tidewater.dialect")
+
+    return counted
+
+
+def through_view(run: Run) -> Run:
+    def rows(query: str) -> Rows:
+        run("DROP MATERIALIZED VIEW IF EXISTS rw_view")
+        run(f"CREATE MATERIALIZED VIEW rw_view AS {query}")
+        return run("SELECT * FROM rw_view")
+
+    return rows
+
+
+def counting(run: Run) -> Run:
+    return lambda condition: run(f"SELECT count(*) FROM rw_rows t WHERE {condition}")
+
+
+def test_queries_agree_with_postgres(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    compare({seed: RandomRewrites(seed, duckdb=False).query() for seed in SEEDS}, by_wire(postgres), by_wire(port))
+
+
+def test_queries_agree_with_duckdb(own: Client, duck: PlainDuck) -> None:
+    compare({seed: RandomRewrites(seed, duckdb=True).query() for seed in SEEDS}, duck.rows, by_client(own))
+
+
+def test_deletes_agree_with_postgres(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    conditions = {seed: RandomRewrites(seed, duckdb=False).test(2) for seed in EDIT_SEEDS}
+    compare(conditions, left_by_delete(by_wire(postgres)), left_by_delete(by_wire(port)))
+
+
+def test_erases_agree_with_postgres(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    conditions = {seed: RandomRewrites(seed, duckdb=False, for_erase=True).test(2) for seed in EDIT_SEEDS}
+    compare(conditions, counting(by_wire(postgres)), counted_by_erase(port, "postgres"))
+
+
+def test_erases_agree_with_duckdb(duck: PlainDuck, port: psycopg.Connection) -> None:
+    conditions = {seed: RandomRewrites(seed, duckdb=True, for_erase=True).test(2) for seed in EDIT_SEEDS}
+    compare(conditions, counting(duck.rows), counted_by_erase(port, "duckdb"))
+
+
+def test_views_agree_with_postgres(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    views = {seed: RandomRewrites(seed, duckdb=False, subqueries=False).view() for seed in EDIT_SEEDS}
+    compare(views, by_wire(postgres), through_view(by_wire(port)))
+
+
+def test_a_long_list_of_pairs(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    pairs = ", ".join(f"({number}, 1)" for number in range(501))
+    sql = f"SELECT id FROM rw_rows WHERE (id, id % 2) NOT IN ({pairs})"
+    assert by_wire(port)(sql) == by_wire(postgres)(sql)
+
+
+def test_a_pivot_has_the_totals_of_its_cells(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    for total in "sum(f)", "avg(f * 2) / 4", "round(avg(m), 2)":
+        pivot = (
+            f"SELECT * FROM (SELECT k, s, {'m' if 'm)' in total else 'f'} FROM rw_rows) PIVOT ({total} FOR s IN ('a'))"
+        )
+        grouped = f"SELECT k, {total} FROM rw_rows WHERE s = 'a' GROUP BY k"
+        assert by_wire(port)(pivot) == by_wire(postgres)(grouped)
+
+
+def test_expected_failure_of_a_correlated_subquery_behind_a_guard(
+    postgres: psycopg.Connection, port: psycopg.Connection
+) -> None:
+    """A known issue: DuckDB computes a subquery for every row, also for those that an OR has decided."""
+    sql = "SELECT count(*) FROM rw_rows t WHERE n <= 0 OR EXISTS (SELECT 1 FROM rw_other o WHERE o.f < ln(t.n))"
+    assert ask(postgres, sql).rows
+    with pytest.raises(RefusedError, match="out of range for ln"):
+        ask(port, sql)
+
+
+def test_expected_failure_to_keep_the_escapes_of_json(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    """A known issue: the value is the same, but DuckDB spells it anew."""
+    sql = r"""SELECT ('{"a": "\u00e9"}'::json -> 'a')::text"""
+    assert (ask(postgres, sql).rows, ask(port, sql).rows) == ([[r'"\u00e9"']], [['"é"']])
