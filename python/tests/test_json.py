@@ -120,6 +120,26 @@ def test_json_within_a_results_lists_and_structs_keeps_every_digit(cluster, clie
     assert answer["rows"] == [[[DOCUMENT], [{'a"b': DOCUMENT, "n": 1}], {"k": DOCUMENT}, [None, []]]]
 
 
+def test_json_within_a_stored_list_or_struct_keeps_every_digit(cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, doc JSON) WITH (partitions = 1)")
+    client.query(f"INSERT INTO {table} VALUES (1, $1)", [TEXT])
+
+    client.query(f"INSERT INTO {table} SELECT 2, list(doc) FROM {table}")
+    client.query(f"UPDATE {table} SET doc = {{'old': doc}} WHERE id = 1")
+
+    answer = post(cluster, "/v1/sql", json.dumps({"sql": f"SELECT doc FROM {table} ORDER BY id"}))
+    assert answer["rows"] == [[{"old": DOCUMENT}], [[DOCUMENT]]]
+
+
+def test_expected_failure_duckdb_rounds_json_that_a_statement_puts_into_other_json(client, table):
+    client.query(f"CREATE TABLE {table} (doc JSON) WITH (partitions = 1)")
+    long = "'12345678901234567.89'::JSON"
+
+    client.query(f"INSERT INTO {table} VALUES ([{long}]), (json_array({long}))")
+
+    assert client.query(f"FROM {table}").to_dicts() == [{"doc": "[12345678901234568.0]"}] * 2
+
+
 def test_text_that_is_no_json_is_refused(cluster, client, events, tmp_path):
     assert "Row 1, column doc" in post(cluster, f"/v1/tables/{events}/rows", '{"doc":[NaN]}')["error"]["message"]
     assert (

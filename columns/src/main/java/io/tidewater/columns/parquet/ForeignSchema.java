@@ -17,6 +17,7 @@ import java.util.Set;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
@@ -116,17 +117,15 @@ final class ForeignSchema {
             Field field = fields.get(last);
             fields.set(last, new Field(field.name(), field.fault(), true));
         }
-        boolean isLogical = element.isSetLogicalType();
+        LogicalType logical = Objects.requireNonNullElseGet(element.logicalType, LogicalType::new);
         if (element.precision > MAX_DECIMAL_DIGITS
-                || (isLogical
-                        && element.logicalType.isSetDECIMAL()
-                        && element.logicalType.getDECIMAL().precision > MAX_DECIMAL_DIGITS)) {
+                || (logical.isSetDECIMAL() && logical.getDECIMAL().precision > MAX_DECIMAL_DIGITS)) {
             note(last, "a decimal of over 38 digits would be rounded" + ADVICE);
         }
-        if (element.converted_type == ConvertedType.BSON || (isLogical && element.logicalType.isSetBSON())) {
+        if (element.converted_type == ConvertedType.BSON || logical.isSetBSON()) {
             makePlain(element);
         }
-        boolean isMap = element.converted_type == ConvertedType.MAP || (isLogical && element.logicalType.isSetMAP());
+        boolean isMap = element.converted_type == ConvertedType.MAP || logical.isSetMAP();
         if (isMap && place + 1 < elements.size() && elements.get(place + 1).num_children == 1) {
             makePlain(element);
             makePlain(elements.get(place + 1));

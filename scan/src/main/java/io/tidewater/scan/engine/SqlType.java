@@ -81,7 +81,12 @@ public record SqlType(Kind kind, String text, List<String> names, List<SqlType> 
         return sql.length();
     }
 
-    public boolean hasLeaf(Predicate<String> name) {
+    /** Whether it has JSON below its top. */
+    public boolean nestsJson() {
+        return kind != Kind.LEAF && hasLeaf("JSON"::equals);
+    }
+
+    private boolean hasLeaf(Predicate<String> name) {
         return kind == Kind.LEAF ? name.test(text) : parts.stream().anyMatch(part -> part.hasLeaf(name));
     }
 

@@ -106,7 +106,7 @@ public record ExportFiles(StoreAddress folder, String id, List<ResultColumn> col
         for (ResultColumn column : columns) {
             SqlType type = SqlType.parse(column.sqlType());
             String value = "#" + (items.size() + 1);
-            if (type.kind() != SqlType.Kind.LEAF && type.hasLeaf("JSON"::equals)) {
+            if (type.nestsJson()) {
                 SqlType asText = type.withLeaves(leaf -> leaf.equals("JSON") ? "VARCHAR" : leaf);
                 value = "CAST(%s AS %s)".formatted(value, asText);
                 isNeeded = true;

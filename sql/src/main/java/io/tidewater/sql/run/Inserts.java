@@ -15,6 +15,7 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.SqlType;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.RequestMemory;
@@ -82,7 +83,8 @@ final class Inserts {
     /** A query that is planned to give values for some of a table's columns. */
     record Source(Selects.Planned planned, List<Column> columns, boolean isValues) {
         ConvertedRows start() {
-            return new ConvertedRows(planned.startWithin(sql -> isValues ? sql : converting(sql, columns)), columns);
+            return new ConvertedRows(
+                    planned.startWithin(sql -> isValues ? sql : converting(sql, planned, columns)), columns);
         }
 
         ConvertedRows start(SpreadWrite spread) {
@@ -353,10 +355,24 @@ final class Inserts {
         return source.withBody(select.withItems(items));
     }
 
-    static String converting(String sql, List<Column> columns) {
+    static String converting(String sql, Selects.Planned planned, List<Column> columns) {
         return pairs(index -> new Expr.Positional(index + 1), columns, InsertCasts::byDigits).stream()
                 .map(SqlPrinter::print)
-                .collect(Collectors.joining(", ", "SELECT ", " FROM (" + sql + ")"));
+                .collect(Collectors.joining(", ", "SELECT ", " FROM (" + withExactJson(sql, planned, columns) + ")"));
+    }
+
+    /** A cast to JSON would round the numbers of any JSON that a list or struct holds. */
+    private static String withExactJson(String sql, Selects.Planned planned, List<Column> columns) {
+        List<String> items = new ArrayList<>();
+        boolean isNeeded = false;
+        for (int index = 0; index < columns.size(); index++) {
+            SqlType type = SqlType.parse(planned.plan().columns().get(index).sqlType());
+            String value = "#" + (index + 1);
+            boolean spells = columns.get(index).syntax() != null && type.nestsJson();
+            items.add(spells ? type.jsonOf(value) : value);
+            isNeeded |= spells;
+        }
+        return isNeeded ? "SELECT %s FROM (%s)".formatted(String.join(", ", items), sql) : sql;
     }
 
     private static List<Expr> pairs(

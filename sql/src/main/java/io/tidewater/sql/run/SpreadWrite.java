@@ -28,7 +28,7 @@ final class SpreadWrite {
         columns = filled;
         // Each value comes with a flag.
         parts.leaveRoom(roomBytes, filled.size());
-        return new ConvertedRows(planned.startWithin(sql -> Inserts.converting(sql, filled), parts), filled);
+        return new ConvertedRows(planned.startWithin(sql -> Inserts.converting(sql, planned, filled), parts), filled);
     }
 
     /** Waits until that is known. If they do, no row comes before they are {@linkplain #aim aimed}. */
