@@ -9,7 +9,7 @@ The report blamed only the way out. The way in also rounded **the result of a pl
 
 **Fix.** `SqlType` takes a type apart, and only its leaves are renamed. The JSON of a result, and of a stored query's value, is spelled from that type. An export's nested JSON travels as strings. A file ends once its open row group has 48 MiB.
 
-**Left open.** DuckDB still rounds where a statement itself puts JSON into other JSON, by a function such as `json_array`, a cast, or a list in a bare VALUES, whose types the node does not look up. `test_expected_failure_duckdb_rounds_json_that_a_statement_puts_into_other_json` shows it.
+**Left open.** DuckDB still rounds where a statement itself puts JSON into other JSON, by a function such as `json_array`, a cast, or a struct in a bare VALUES, whose types the node does not look up. `test_expected_failure_duckdb_rounds_json_that_a_statement_puts_into_other_json` shows it.
 
 **Cost.** JSON within a result's lists and structs keeps its own white space. Very wide rows give smaller files.
 

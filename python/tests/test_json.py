@@ -135,9 +135,9 @@ def test_expected_failure_duckdb_rounds_json_that_a_statement_puts_into_other_js
     client.query(f"CREATE TABLE {table} (doc JSON) WITH (partitions = 1)")
     long = "'12345678901234567.89'::JSON"
 
-    client.query(f"INSERT INTO {table} VALUES ([{long}]), (json_array({long}))")
+    client.query(f"INSERT INTO {table} VALUES ({{'n': {long}}}), (json_object('n', {long}))")
 
-    assert client.query(f"FROM {table}").to_dicts() == [{"doc": "[12345678901234568.0]"}] * 2
+    assert client.query(f"FROM {table}").to_dicts() == [{"doc": '{"n":12345678901234568.0}'}] * 2
 
 
 def test_text_that_is_no_json_is_refused(cluster, client, events, tmp_path):
