@@ -9,21 +9,14 @@ still go by the ID. A swap back lets the writer go on, and so does a plain renam
 | Option | Result |
 |---|---|
 | Refuse after any rename | Stops producers that are doing no harm |
-| Keep former names, and refuse writes by ID once one is taken | Also refuses whoever writes to the retired table on purpose |
+| Keep former names, and refuse writes by ID once one is taken | Alone, it also refuses whoever writes to the retired table on purpose. See below |
 | Let the client watch the route | Rows land until it hears |
 | Send the name | Chosen. HTTP has it in the path. The native write gains it at level 7, which the route announces |
 
 A tester (a model) found that a producer which was opened before the level was raised never heard of the raise, since a client asks for its route only when in doubt. That is the usual order of an upgrade.
 A client with open producers now asks every 2 s until the route announces level 7.
 
-**Not covered.** Java clients of earlier releases send no name. Rows that arrive between the two renames go to the old table. A producer that has followed a plain rename keeps its first name,
-so a later swap of the second name does not stop it. That holds for Java and Python, and was ruled no fault: the writer never used that name, and its rows reach the table that it opened.
-
-| Way to stop it all the same | Why not |
-|---|---|
-| It takes the new name in place of the old | Between a swap's two renames it would take the retired table's, and lose the guard that matters |
-| It sends every name that it has followed, and retries once to learn each | Exact, but it changes the meaning of a write on two ports, after level 7 was frozen |
-| Nodes remember former names | They are stored nowhere, so a restart would forget them |
+**Not covered.** Java clients of earlier releases send no name. Rows that arrive between the two renames go to the old table.
 
 ## Statements
 
@@ -38,8 +31,27 @@ A DELETE with a producer and a sequence named its table only in its text. Retrie
 Three more ways led to the same loss. The node itself started a waiting statement again on the name's new table. The caller's own retry asked for the target afresh. And a status call went by the name.
 So a statement with a sequence never changes its table, and a client keeps the ID of each one that it has left in doubt.
 
-**A retry without the ID cannot be told.** A node could ask every other table whether it has that sequence with that checksum, which needs no former names. But a nightly job that makes its table anew and starts at 0 sends the same bytes, and would be refused
-for as long as yesterday's table is kept. A purged table could not answer, and each statement would depend on all tables' leaders. Demanding the ID does not help either, since another process would look it up afresh. So the promises end there, and `StaleWritesTest` pins it.
+## Former names
+
+Two failures were first called rules: a producer that had followed a rename wrote to the retired table after the next swap, and a retry without the ID was new to the copy.
+From level 8 a definition keeps its last 32 former names, in order (`FormerNames`).
+
+New rows are refused while another table has the writer's name or a later one. Whoever names the retired table by its present name still passes.
+
+A retry without the ID has the same bytes as the first request of a job that makes its table anew, so it cannot be accepted or skipped. It can be refused, with both IDs. Only a producer's first request
+to a table is checked, and only if the name has a former holder, so other writes cost nothing more.
+
+| Writer | What a former holder must know of it | It goes on by |
+|---|---|---|
+| HTTP, `tidewater sql` | Sequence 0 with the same checksum, or a later sequence at all | `table_id` |
+| The sink | A bookmark of the topic | An offset that an operator sets |
+| `load` | The file's producer or markers, and the table has some of its rows. With all of them it is skipped | `--again` |
+| `load s3://` | The file | Other files, or another name |
+
+A table that was dropped under its name counts only if its successor got that by a rename. Otherwise every script that drops and creates its table would be refused.
+
+**Not covered.** A purged table cannot answer, and one that has had 32 later batches has forgotten the checksum of sequence 0. A client in a new process sends the ID that it has just looked up,
+which the node takes for a decision. Refusing that would stop the nightly jobs that the clients' pages describe.
 
 ## Equal versions
 

@@ -11,6 +11,6 @@ The ruling went by the table's feature level. That would have missed an old comm
 
 **Left open.** A file that was edited or renamed since then is not recognised. Nor is one whose first 1,000 rows were all removed, or one of over 10,000 rows without the read right.
 
-**Cost.** Two small queries for each new text file in a table that had rows before. Each gives up after 5 s.
+**Cost.** One small query for each new text file of over 100 rows, in a table that had rows before. It gives up after 5 s.
 
 **Test.** `RepeatedLoadTest.aFileThatHasGrownSinceALoadThatLeftNoMarkerIsRecognised`.

@@ -16,6 +16,6 @@ A successor waits while the holder gives signs of life. A resumed load looks its
 | One producer ID for each name | Earlier releases' files would no longer be recognised |
 
 **Cost.** A file in a table without a primary key leaves up to 14 more producer IDs, and takes about 14 more round trips. Another file of its name waits 5 s after a load was killed.
-Loads of 0.6.0 take no turns.
+200 files of one row took 8.8 s, against 4.4 to 6.4 s before (single runs, with three nodes on the same four busy cores). Loads of 0.6.0 take no turns.
 
 **Test.** `RepeatedLoadTest.aCopyWaitsForTheLoadThatHasClaimedItsContent` and `aSilentLoadIsFencedBeforeItsGrownFileIsWritten`. They use the new class, so only the tester's script was run on the old code.

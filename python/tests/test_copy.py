@@ -373,3 +373,20 @@ def test_a_failed_export_leaves_nothing(client, folder):
         client.query(f"COPY ({failing}) TO '{folder.address}'")
 
     assert folder.keys() == []
+
+
+@pytest.mark.parametrize("retire", ["ALTER TABLE {0} RENAME TO {0}_old", "DROP TABLE {0}"])
+def test_a_copy_that_has_taken_the_name_gets_no_file_twice(client, table, folder, retire):
+    folder.put("a.parquet", {"n": [1]})
+    client.query(f"CREATE TABLE {table} (n BIGINT) WITH (partitions = 1)")
+    client.query(f"COPY {table} FROM '{folder.address}' (INCREMENTAL)")
+    client.query(f"CREATE TABLE {table}_new WITH (partitions = 1) AS SELECT * FROM {table}")
+    client.query(retire.format(table))
+    client.query(f"ALTER TABLE {table}_new RENAME TO {table}")
+    folder.put("b.parquet", {"n": [2]})
+
+    with pytest.raises(TidewaterError, match="may be a copy"):
+        client.query(f"COPY {table} FROM '{folder.address}' (INCREMENTAL)")
+    client.query(f"COPY {table} FROM '{folder.address}b*' (INCREMENTAL)")
+
+    assert values(client, f"FROM {table} ORDER BY n") == [(1,), (2,)]

@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.shell.Script;
@@ -13,6 +14,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -113,8 +115,9 @@ final class SqlCommand extends Subcommand {
             }
             options.put("producer", producer)
                     .put("sequence", sequence)
-                    .put("generation", Objects.requireNonNullElse(generation, 0))
-                    .put("table_id", tableId != null ? tableId.toString() : targetOf(query, api));
+                    .put("generation", Objects.requireNonNullElse(generation, 0));
+            (tableId != null ? Optional.of(tableId.toString()) : targetOf(query, api))
+                    .ifPresent(id -> options.put("table_id", id));
         }
         StatementRunner runner = new StatementRunner(api, options, format, out(), err());
         if (query == null && SqlShell.isInteractive()) {
@@ -129,14 +132,24 @@ final class SqlCommand extends Subcommand {
         return 0;
     }
 
-    /** It is said beforehand, since the command may be killed. */
-    private String targetOf(String statement, Api api) throws IOException {
-        String id = api.post("/v1/sql", Api.object().put("sql", "SHOW TARGET OF " + statement))
-                .at("/rows/0/1")
-                .asText();
+    /**
+     * It is said beforehand, since the command may be killed. There is none if another table has had the name: this run may be a
+     * retry, which the node looks for only in a request without an ID.
+     */
+    private Optional<String> targetOf(String statement, Api api) throws IOException {
+        JsonNode target = api.post("/v1/sql", Api.object().put("sql", "SHOW TARGET OF " + statement))
+                .at("/rows/0");
+        String id = target.path(1).asText();
+        boolean isNew = id.equals("0");
+        if (!isNew
+                && api.get(Api.tablePath(target.path(0).asText()))
+                        .path("has_former_holder")
+                        .asBoolean()) {
+            return Optional.empty();
+        }
         err().println("To retry this on the same table, even if names are swapped meanwhile, add --table-id " + id);
         err().flush();
-        return id;
+        return Optional.of(id);
     }
 
     private static String readInput() throws IOException {

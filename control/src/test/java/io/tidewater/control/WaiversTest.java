@@ -36,6 +36,7 @@ class WaiversTest extends ClusterFixture {
             List.of(),
             Erasures.NONE.withHolds(List.of(HOLD)),
             0,
+            null,
             null);
     private static final TableDefinition DUE = KEYED.withFloors(0, true);
     private static final TableDefinition ENFORCED = DUE.withFloors(1, false);

@@ -50,6 +50,7 @@ class ExpiringRowsTest {
             List.of(),
             Erasures.NONE,
             0,
+            null,
             null);
     private static final TableDefinition DUE = TABLE.withFloors(0, true);
 

@@ -54,8 +54,9 @@ final class ClusterDestination implements Destination {
     @Override
     public CompletableFuture<Optional<Writer>> open(String name, String producerId) {
         return inBackground(() -> find(name).map(table -> {
-            table.producer(KafkaMarkers.claim(producerId)).close();
-            return new ProducerWriter(table, table.producer(producerId));
+            Producer claim = table.producer(KafkaMarkers.claim(producerId));
+            claim.close();
+            return new ProducerWriter(table, table.producer(producerId), claim.bookmark());
         }));
     }
 
@@ -115,8 +116,10 @@ final class ClusterDestination implements Destination {
     private final class ProducerWriter implements Writer {
         private final Table table;
         private final Producer producer;
+        private final String formerBookmark;
 
-        ProducerWriter(Table table, Producer producer) {
+        ProducerWriter(Table table, Producer producer, String formerBookmark) {
+            this.formerBookmark = formerBookmark;
             this.table = table;
             this.producer = producer;
         }
@@ -129,6 +132,11 @@ final class ClusterDestination implements Destination {
         @Override
         public String bookmark() {
             return producer.bookmark();
+        }
+
+        @Override
+        public String formerBookmark() {
+            return formerBookmark;
         }
 
         @Override

@@ -45,6 +45,9 @@ interface Destination extends AutoCloseable {
         /** The one that it found when it took the ID, or empty. */
         String bookmark();
 
+        /** If it found none: that of the ID in a table which had this one's name before, or empty. */
+        String formerBookmark();
+
         /** Completes when the batch is replicated. */
         CompletableFuture<?> send(ColumnBatch batch, String bookmark);
 

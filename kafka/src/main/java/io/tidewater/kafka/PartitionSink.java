@@ -401,6 +401,9 @@ final class PartitionSink {
                     .formatted(table, partition.topic(), SinkConfig.TABLES, SinkConfig.CREATE));
         }
         KafkaBookmark bookmark = writer == null ? null : ownBookmark(writer);
+        if (writer != null && bookmark == null) {
+            requireChosenStart(writer, opened);
+        }
         PartitionOffsets offsets = PartitionOffsets.resume(
                 partition,
                 writer == null ? Checkpoint.NO_TABLE : writer.shape().tableId(),
@@ -410,6 +413,26 @@ final class PartitionSink {
                 opened.assigned(),
                 config);
         return new Checking(offsets, wasTruncated(writer, offsets));
+    }
+
+    /** Only an operator knows whether a table that has taken another's name is a copy of it. */
+    private void requireChosenStart(Writer writer, Opened opened) {
+        boolean isChosen = opened.committed()
+                .filter(commit -> Checkpoint.of(commit)
+                        .map(own -> own.tableId() == writer.shape().tableId())
+                        .orElse(true))
+                .isPresent();
+        Optional<KafkaBookmark> former = KafkaBookmark.parse(writer.formerBookmark())
+                .filter(before -> before.topicId().equals(opened.log().topicId()));
+        if (former.isPresent() && !isChosen) {
+            throw new ConnectException(
+                    "The table that had the name %s before has %s below offset %s, and this one may be a copy of it. Stop the connector, set this partition's offset with Connect's offsets API, and resume it. Choose that offset for a whole copy, or %s to write all records again"
+                            .formatted(
+                                    table,
+                                    partition,
+                                    former.get().nextOffset(),
+                                    opened.log().start()));
+        }
     }
 
     /** The signs of a loss can pass as the log grows, so one that was seen is marked in the table. */

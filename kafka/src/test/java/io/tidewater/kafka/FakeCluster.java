@@ -33,6 +33,7 @@ final class FakeCluster implements Destination {
     private final List<Batch> batches = new ArrayList<>();
     private final Map<String, Writer> holders = new HashMap<>();
     private final List<Runnable> awaitingStore = new ArrayList<>();
+    private final Map<String, String> formerBookmarks = new HashMap<>();
     private int durable;
     private int restores;
 
@@ -46,6 +47,14 @@ final class FakeCluster implements Destination {
                 link.remove().run();
             }
         }
+    }
+
+    /** Another table takes the name. It has the rows, and none of their producers. */
+    void copyAndSwap() {
+        batches.forEach(batch -> formerBookmarks.put(batch.producer(), batch.bookmark()));
+        batches.replaceAll(batch -> new Batch("", batch.ids(), ""));
+        holders.clear();
+        tableId++;
     }
 
     void makeDurable() {
@@ -131,6 +140,11 @@ final class FakeCluster implements Destination {
         @Override
         public Shape shape() {
             return shape;
+        }
+
+        @Override
+        public String formerBookmark() {
+            return formerBookmarks.getOrDefault(producer, "");
         }
 
         @Override

@@ -90,6 +90,21 @@ class SinkTaskTest extends SinkFixture {
     }
 
     @Test
+    void aCopyThatHasTakenTheTablesNameGetsNoRecordUntilAnOffsetIsChosen() {
+        topic.appendRows(10);
+        FakeWorker worker = running();
+        cluster.copyAndSwap();
+        topic.appendRows(5);
+
+        assertThatThrownBy(() -> settle(worker)).hasMessageContaining("below offset 10");
+        assertThatThrownBy(this::running).hasMessageContaining("below offset 10");
+        topic.committed = new OffsetAndMetadata(10);
+        running();
+
+        assertThat(cluster.ids()).isEqualTo(range(0, 15));
+    }
+
+    @Test
     void theBookmarkCountsAndNotKafkasOffset() {
         topic.appendRows(10);
         running().revoke();

@@ -50,6 +50,7 @@ class KeyedFloorsTest {
             List.of(),
             Erasures.NONE,
             0,
+            null,
             null);
 
     @Test

@@ -7,6 +7,7 @@ import io.tidewater.client.Producer;
 import io.tidewater.client.Query;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.KafkaMarkers;
 import io.tidewater.core.PartitionId;
 import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -102,32 +105,96 @@ class StaleWritesTest extends PostgresFixture {
         assertThat(run("SELECT n FROM j_old ORDER BY n")).containsExactly("0", "2");
     }
 
-    /** No promise covers the second name, which the writer never used. */
     @Test
-    void aProducerChecksOnlyTheNameThatItWasOpenedUnder() throws SQLException {
+    void aProducerThatHasFollowedARenameStopsOnceAnotherTableHasThatName() throws SQLException {
         run("CREATE TABLE opened (n BIGINT) WITH (partitions = 1)");
-        try (TidewaterClient client = cluster.client().build();
-                Producer producer = client.table("opened").producer("p")) {
+        try (TidewaterClient client = cluster.client().build()) {
+            Table table = client.table("opened");
+            Producer producer = table.producer("p");
             run("ALTER TABLE opened RENAME TO later; ALTER TABLE later RENAME TO retired");
+            producer.add(0L).join();
             run("CREATE TABLE later (n BIGINT) WITH (partitions = 1)");
-            producer.add(1L);
+
+            assertThatThrownBy(producer.add(1L)::join).hasMessageContaining("Another table now has the name later");
+            assertThatThrownBy(producer::close).hasMessageContaining("Another table");
+            cluster.write(0, "opened", "table_id=" + table.id(), "{\"n\":1}").error(404, "NOT_FOUND");
+            cluster.write(0, "retired", "table_id=" + table.id(), "{\"n\":2}").ok();
         }
-        assertThat(run("SELECT n FROM retired")).containsExactly("1");
-        assertThat(run("SELECT n FROM later")).isEmpty();
+        assertThat(run("SELECT n FROM retired ORDER BY n")).containsExactly("0", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE %1$s RENAME TO %1$s_old", "DROP TABLE %s"})
+    void aBatchThatAFormerHolderOfTheNameHasSeenIsRefusedWithoutATableId(String retire) throws SQLException {
+        String name = "b" + retire.length();
+        run("CREATE TABLE %s (n BIGINT) WITH (partitions = 1)".formatted(name));
+        cluster.write(0, name, "producer=p&sequence=0", "{\"n\":0}").ok();
+        cluster.write(0, name, "producer=p&sequence=1", "{\"n\":1}").ok();
+        cluster.write(0, name, "producer=q&sequence=0", "{\"n\":2}").ok();
+        run("CREATE TABLE %1$s_new WITH (partitions = 2) AS SELECT * FROM %1$s".formatted(name));
+        run(retire.formatted(name));
+        run("ALTER TABLE %1$s_new RENAME TO %1$s".formatted(name));
+
+        cluster.write(1, name, "producer=p&sequence=0", "{\"n\":0}").error(400, "INVALID_REQUEST");
+        cluster.write(1, name, "producer=p&sequence=1", "{\"n\":1}").error(400, "INVALID_REQUEST");
+        cluster.write(1, name, "producer=p&sequence=2", "{\"n\":3}").error(409, "SEQUENCE_GAP");
+        cluster.write(1, name, "producer=p&sequence=0", "{\"n\":3}").ok();
+        String id = run("SELECT table_id::TEXT FROM system.tables WHERE name = '%s'".formatted(name))
+                .getFirst();
+        cluster.write(2, name, "producer=q&sequence=0&table_id=" + id, "{\"n\":2}")
+                .ok();
+        cluster.write(2, name, "producer=q&sequence=0", "{\"n\":2}").ok();
+
+        assertThat(run("SELECT n FROM %s ORDER BY n".formatted(name))).containsExactly("0", "1", "2", "2", "3");
     }
 
     /** A retry and the next run of a job that makes its table anew have the same bytes. */
     @Test
-    void aSequenceWithoutATableIdIsNewToTheTableThatHasTakenTheName() throws SQLException {
-        Map<String, Object> insert = Map.of("sql", "INSERT INTO night VALUES (1)", "producer", "p", "sequence", 0);
-        run("CREATE TABLE night (n BIGINT) WITH (partitions = 1)");
-        cluster.post(0, "/v1/sql", insert).ok();
-        run("ALTER TABLE night RENAME TO last_night; CREATE TABLE night (n BIGINT) WITH (partitions = 1)");
+    void aStatementThatAFormerHolderOfTheNameHasSeenIsRefusedWithoutATableId() throws SQLException {
+        BiFunction<Integer, Integer, Map<String, Object>> insert = (sequence, value) ->
+                Map.of("sql", "INSERT INTO night VALUES (%s)".formatted(value), "producer", "p", "sequence", sequence);
+        String create = "CREATE TABLE night (n BIGINT) WITH (partitions = 1)";
+        run(create);
+        cluster.post(0, "/v1/sql", insert.apply(0, 1)).ok();
+        run("DROP TABLE night; " + create);
+        cluster.post(0, "/v1/sql", insert.apply(0, 1)).ok();
+        cluster.post(0, "/v1/sql", insert.apply(1, 2)).ok();
+        run("ALTER TABLE night RENAME TO last_night; " + create);
 
-        cluster.post(0, "/v1/sql", insert).ok();
+        cluster.post(1, "/v1/sql", insert.apply(0, 1)).error(400, "INVALID_REQUEST");
+        cluster.post(1, "/v1/sql", insert.apply(1, 2)).error(400, "INVALID_REQUEST");
+        cluster.post(1, "/v1/sql", insert.apply(0, 3)).ok();
+        cluster.post(1, "/v1/sql", insert.apply(1, 2)).ok();
 
-        assertThat(run("SELECT n FROM night UNION ALL SELECT n FROM last_night"))
-                .containsExactly("1", "1");
+        assertThat(run("SELECT n FROM night ORDER BY n")).containsExactly("2", "3");
+    }
+
+    /** It sends the ID that it has just looked up, as the next run of a job that makes its table anew must. */
+    @Test
+    void expectedFailureANewClientRepeatsAStatementInTheCopyThatHasTakenTheName() throws SQLException {
+        run("CREATE TABLE rerun (n BIGINT) WITH (partitions = 1)");
+        Query insert = Query.of("INSERT INTO rerun VALUES (1)").once("p", 0);
+        try (TidewaterClient first = cluster.client().build();
+                TidewaterClient second = cluster.client().build()) {
+            first.query(insert).close();
+            run("CREATE TABLE rerun_new WITH (partitions = 1) AS SELECT * FROM rerun");
+            run("ALTER TABLE rerun RENAME TO rerun_old; ALTER TABLE rerun_new RENAME TO rerun");
+            second.query(insert).close();
+        }
+        assertThat(run("SELECT n FROM rerun")).containsExactly("1", "1");
+    }
+
+    @Test
+    void theSinksClaimTellsHowFarAFormerHolderOfTheNameHasItsTopic() throws SQLException {
+        run("CREATE TABLE sunk (n BIGINT) WITH (partitions = 1)");
+        cluster.write(0, "sunk", "producer=kafka:t:0&sequence=0&bookmark=ten", "{\"n\":0}")
+                .ok();
+        run("ALTER TABLE sunk RENAME TO sunk_old; CREATE TABLE sunk (n BIGINT) WITH (partitions = 1)");
+
+        try (TidewaterClient client = cluster.client().build();
+                Producer claim = client.table("sunk").producer(KafkaMarkers.claim("kafka:t:0"))) {
+            assertThat(claim.bookmark()).isEqualTo("ten");
+        }
     }
 
     @Test

@@ -37,7 +37,8 @@ public record Api(
     }
 
     public JsonNode get(String path) throws IOException {
-        return read(send(HttpRequest.newBuilder(choose().resolve(path + "?timeout_ms=" + timeoutMillis))));
+        return read(send(HttpRequest.newBuilder(
+                choose().resolve(path + (path.contains("?") ? "&" : "?") + "timeout_ms=" + timeoutMillis))));
     }
 
     public JsonNode post(String path, ObjectNode body) throws IOException {

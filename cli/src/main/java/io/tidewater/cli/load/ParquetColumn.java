@@ -2,6 +2,7 @@ package io.tidewater.cli.load;
 
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.sql.bulk.ValueCast;
 import java.lang.foreign.ValueLayout;
 import java.util.Base64;
 import java.util.regex.Matcher;
@@ -56,6 +57,15 @@ final class ParquetColumn {
     /** The SQL for what {@link #textAt} reads. */
     String spelled() {
         return isNested ? "to_json(%s)::TEXT".formatted(sql) : type.equals(ColumnType.BLOB) ? sql : sql + "::TEXT";
+    }
+
+    boolean hasDatesOrInstants() {
+        return sqlType.matches("(?s).*\\b(DATE|TIME ZONE|TIMESTAMPTZ)\\b.*");
+    }
+
+    /** The SQL for whether a value is the same in the calendar of early Spark. */
+    String isInBothCalendars() {
+        return ValueCast.isInBothCalendars(sql, sqlType);
     }
 
     boolean hasNanoseconds() {

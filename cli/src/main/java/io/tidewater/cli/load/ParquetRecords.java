@@ -1,6 +1,7 @@
 package io.tidewater.cli.load;
 
 import io.tidewater.columns.parquet.FrameMetadata;
+import io.tidewater.columns.parquet.OldCalendar;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -13,15 +14,18 @@ import io.tidewater.scan.engine.duck.EmbeddedDatabase;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -72,6 +76,7 @@ final class ParquetRecords implements RecordReader {
             readSchema(options);
             readFrameMetadata(options, schema);
             verifyPages();
+            requireNewCalendar(options);
             cursor = selectRows(options, schema);
             batches = new ParquetChunks(
                     cursor, columns.stream().map(column -> column.type).toList());
@@ -228,6 +233,31 @@ final class ParquetRecords implements RecordReader {
         }
         rangeIndex = index;
         names.add(index.name());
+    }
+
+    private void requireNewCalendar(LoadOptions options) throws IOException {
+        Map<String, String> footer = new HashMap<>();
+        for (List<@Nullable Object> entry : query("SELECT key, value FROM parquet_kv_metadata(?)")) {
+            footer.put(textOf(entry.get(0)), textOf(entry.get(1)));
+        }
+        OldCalendar old = OldCalendar.of(footer);
+        for (int index = 0; index < columns.size(); index++) {
+            String name = names.get(index);
+            ParquetColumn column = columns.get(index);
+            // Times without a zone were never shifted.
+            boolean isShifted =
+                    (int96Columns.contains(name) && old.inInt96()) || (old.inTimes() && column.hasDatesOrInstants());
+            if (isShifted
+                    && !options.skips(name)
+                    && !database.rowsOf(select("1") + " WHERE NOT (%s) LIMIT 1".formatted(column.isInBothCalendars()))
+                            .isEmpty()) {
+                throw new IOException("column %s: %s".formatted(name, OldCalendar.FAULT));
+            }
+        }
+    }
+
+    private static String textOf(@Nullable Object bytes) {
+        return bytes == null ? "" : new String((byte[]) bytes, StandardCharsets.UTF_8);
     }
 
     private List<byte[]> metadata(String key) {

@@ -1,11 +1,13 @@
 package io.tidewater.cli.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.cli.api.Api;
 import io.tidewater.client.Producer;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -31,11 +34,35 @@ public final class RepeatGuard {
     /** That the table may lack rows which were written. A lookup that fails proves nothing. */
     record Loss(String description, boolean isProved) {}
 
+    /** Why a file's rows may be in the table already. */
+    private enum Earlier {
+        COPY(
+                "this file was loaded before under another name",
+                "Nothing of it was added. Leave it out, or pass --again to add it once more"),
+        NAMESAKE(
+                "another file of this name was loaded before",
+                "Nothing was added. Put the new rows in a file of their own, or delete the earlier ones, or pass --again to add the whole file"),
+        FORMER_HOLDER(
+                "a file of this name or content was loaded into the table that had this one's name before",
+                "Nothing was added. Leave it out, or pass --again to add the whole file");
+
+        private final String description;
+        private final String advice;
+
+        Earlier(String description, String advice) {
+            this.description = description;
+            this.advice = advice;
+        }
+    }
+
     /** Opened if the table had no rows when a load that leaves markers first met it. */
     private static final String ALL_FILES_MARKED = "load-marks-all";
 
     /** For lookups that only spare a longer way to the same answer. */
     private static final Duration SHORTCUT_TIME = Duration.ofSeconds(5);
+
+    /** Asking about so many lines is quicker than a query. */
+    private static final int FEW_ROWS = 100;
 
     private static final int ROWS_AFTER_REMOVALS = 1_000;
 
@@ -51,9 +78,11 @@ public final class RepeatGuard {
     /** The last turn of each name that only this run has used. Files that are given together are not versions of one. */
     private final Map<String, Integer> newNames = new ConcurrentHashMap<>();
 
+    private final AtomicBoolean hasMetTable = new AtomicBoolean();
+
     // Guarded by this.
     private @Nullable RowSearch search;
-    private @Nullable Boolean isKeyed;
+    private @Nullable JsonNode described;
 
     /**
      * @param loadsAgain whether a file that would stop the load is written whole
@@ -85,6 +114,13 @@ public final class RepeatGuard {
             Table table,
             Consumer<String> progress)
             throws IOException {
+        // A table with a primary key takes other files of a name or content.
+        List<String> ids = isKeyed(table)
+                ? List.of(identity.id())
+                : List.of(identity.id(), identity.nameMarker(), identity.contentMarker());
+        if (!loadsAgain && writtenRows == 0 && isKnownToFormerHolder(ids, table)) {
+            requireAbsent(file, 0, Earlier.FORMER_HOLDER, table);
+        }
         if (writtenRows == file.findings().rowCount() || isKeyed(table)) {
             mark(identity, table);
             return List.of();
@@ -102,7 +138,8 @@ public final class RepeatGuard {
             if (!loadsAgain && writtenRows == 0) {
                 requireNoRepeat(file, identity, turns.getLast(), table);
             } else if (!loadsAgain && turns.stream().anyMatch(Turn::followsAnother)) {
-                requireAbsent(file, writtenRows, turns.getFirst().followsAnother(), table);
+                requireAbsent(
+                        file, writtenRows, turns.getFirst().followsAnother() ? Earlier.COPY : Earlier.NAMESAKE, table);
             }
             mark(identity, table);
             if (!turns.stream().allMatch(Turn::beginWriting)) {
@@ -136,11 +173,11 @@ public final class RepeatGuard {
             newNames.put(name, ofName.number());
         }
         if (isCopy || !isNew) {
-            requireAbsent(file, 0, isCopy, table);
+            requireAbsent(file, 0, isCopy ? Earlier.COPY : Earlier.NAMESAKE, table);
         }
     }
 
-    private void requireAbsent(ValidatedFile file, long fromRow, boolean isCopy, Table table) throws IOException {
+    private void requireAbsent(ValidatedFile file, long fromRow, Earlier earlier, Table table) throws IOException {
         String found;
         try {
             RowSearch in = searchOf(table);
@@ -152,12 +189,40 @@ public final class RepeatGuard {
         } catch (TidewaterException e) {
             found = "this one's rows cannot be looked up (%s)".formatted(e.getMessage());
         }
-        throw new IOException(
-                isCopy
-                        ? "%s: this file was loaded before under another name, and %s. Nothing of it was added. Leave it out, or pass --again to add it once more"
-                                .formatted(file.path(), found)
-                        : "%s: another file of this name was loaded before, and %s. Nothing was added. Put the new rows in a file of their own, or delete the earlier ones, or pass --again to add the whole file"
-                                .formatted(file.path(), found));
+        throw new IOException("%s: %s, and %s. %s".formatted(file.path(), earlier.description, found, earlier.advice));
+    }
+
+    /** A token for the file's rows, if it went into a former holder of the table's name and the table has them all. */
+    Optional<Token> findInCopy(ValidatedFile file, FileIdentity identity, Table table) throws IOException {
+        if (!isKnownToFormerHolder(List.of(identity.id()), table)) {
+            return Optional.empty();
+        }
+        long all = file.findings().rowCount();
+        try {
+            RowSearch in = searchOf(table);
+            return count(file, 0, all, table, rows -> in.countKept(rows, Optional.empty())) == all
+                    ? Optional.of(in.presentCut())
+                    : Optional.empty();
+        } catch (TidewaterException e) {
+            throw new IOException(
+                    "%s: %s, and its rows cannot be looked up (%s). Nothing was added"
+                            .formatted(file.path(), Earlier.FORMER_HOLDER.description, e.getMessage()),
+                    e);
+        }
+    }
+
+    private boolean isKnownToFormerHolder(List<String> producerIds, Table table) throws IOException {
+        if (!described(table).path("has_former_holder").asBoolean()) {
+            return false;
+        }
+        for (String id : producerIds) {
+            if (api.get(Api.tablePath(table.name()) + "?producer=" + id)
+                    .path("former_holder_knows_producer")
+                    .asBoolean()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether a release that left no markers loaded the file's beginning, and the table may still have that. */
@@ -170,13 +235,14 @@ public final class RepeatGuard {
             if (!in.facts().isReadable()) {
                 return file.findings().rowCount() <= MAX_ROWS_UNSEEN && Beginnings.wasAnyLoaded(identity, table);
             }
-            if (in.isEmpty(SHORTCUT_TIME)) {
+            if (!hasMetTable.getAndSet(true) && in.isEmpty(SHORTCUT_TIME)) {
                 Deadline.awaitWithoutLimit(table.openFirst(ALL_FILES_MARKED));
                 return false;
             }
             // Unless rows were removed, an earlier load has left the first one.
             long tried = in.facts().mayHaveRemoved() ? ROWS_AFTER_REMOVALS : 1;
-            if (count(file, 0, tried, table, rows -> in.countAlike(rows, SHORTCUT_TIME)) == 0) {
+            if (file.findings().rowCount() > FEW_ROWS
+                    && count(file, 0, tried, table, rows -> in.countAlike(rows, SHORTCUT_TIME)) == 0) {
                 return false;
             }
         } catch (TidewaterException _) {
@@ -309,13 +375,16 @@ public final class RepeatGuard {
         return found;
     }
 
+    private boolean isKeyed(Table table) throws IOException {
+        return described(table).path("has_primary_key").asBoolean();
+    }
+
     /** Needs no SQL, so that a first load into a plain table depends on none. */
-    private synchronized boolean isKeyed(Table table) throws IOException {
-        if (isKeyed == null) {
-            isKeyed =
-                    api.get(Api.tablePath(table.name())).path("has_primary_key").asBoolean();
+    private synchronized JsonNode described(Table table) throws IOException {
+        if (described == null) {
+            described = api.get(Api.tablePath(table.name()));
         }
-        return isKeyed;
+        return described;
     }
 
     private synchronized RowSearch searchOf(Table table) throws IOException {

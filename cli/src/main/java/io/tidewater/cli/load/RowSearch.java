@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.client.Query;
+import io.tidewater.client.QueryResult;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.IsoTime;
@@ -39,7 +41,7 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
     /** Rows of a file, as a conversion makes them now. */
     record Rows(ColumnBatch batch, int from, int to, Conversion conversion) {}
 
-    /** How many of the rows the table may have from a file like theirs, which can have had fewer columns. It has no primary key. */
+    /** How many of the rows the table may have from a file like theirs, which can have had fewer columns. */
     long countAlike(Rows rows, @Nullable Duration timeout) {
         Lookup lookup = new Lookup(rows);
         Query query = lookup.where(lookup.sameValues(Optional.empty()));
@@ -72,6 +74,12 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
                                 .formatted(Identifiers.quote(table.name())))
                         .timeout(timeout))
                 == 0;
+    }
+
+    Token presentCut() {
+        try (QueryResult any = client.query("SELECT 1 FROM %s LIMIT 1".formatted(Identifiers.quote(table.name())))) {
+            return any.cut();
+        }
     }
 
     private String version(String comparison) {

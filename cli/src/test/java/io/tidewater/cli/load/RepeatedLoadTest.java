@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,16 @@ class RepeatedLoadTest {
     }
 
     @Test
+    void expectedFailureOfEqualRowsOneStandsForAll() throws IOException {
+        cluster.sql("CREATE TABLE twins (id BIGINT)");
+        Path file = write("twins.csv", "id\n1\n1\n");
+        load("twins", file);
+        cluster.sql("INSERT INTO twins REPLACE WHERE id = 1 SELECT 1");
+
+        assertThat(cluster.command("load", "twins", file.toString()).out()).contains("an earlier run had loaded 2");
+    }
+
+    @Test
     void aJsonColumnKeepsItsValuesHoweverTheFileSpellsItsName() throws IOException {
         cluster.sql("CREATE TABLE devices (device_tag JSON)");
 
@@ -162,6 +173,44 @@ class RepeatedLoadTest {
                 .contains("has 1 of this one's rows");
         load(name, write("other.csv", "id\n1\n3\n"));
         assertThat(rowsOf("FROM %s ORDER BY 1".formatted(name))).isEqualTo("[[1],[1],[3]]");
+    }
+
+    @Test
+    void aLongFileThatHasGrownSinceSuchALoadIsRecognisedToo() throws IOException {
+        cluster.sql("CREATE TABLE unmarked (id BIGINT)");
+        Path file = write("today.csv", "id\n" + "1\n".repeat(300));
+        try (Producer earlier = client.table("unmarked").producer(FileIdentity.producerId(file, List.of()))) {
+            IntStream.range(0, 300).forEach(_ -> earlier.add(1L));
+        }
+        write("today.csv", "id\n" + "1\n".repeat(300) + "2\n");
+
+        assertThat(cluster.command("load", "unmarked", file.toString()).err()).contains("has 300 of this one's rows");
+    }
+
+    @Test
+    void aCopyThatHasTakenTheTablesNameGetsNoFileOrStatementTwice() throws IOException {
+        cluster.sql("CREATE TABLE swapped (id BIGINT) WITH (partitions = 1)");
+        Path file = write("swapped.csv", "id\n1\n");
+        load("swapped", file);
+        String[] statement = {"sql", "--producer", "p", "--sequence", "0", "INSERT INTO swapped VALUES (2)"};
+        cluster.command(statement);
+        cluster.sql("CREATE TABLE swapped_new WITH (partitions = 2) AS SELECT * FROM swapped");
+        cluster.sql("DROP TABLE swapped");
+        cluster.sql("ALTER TABLE swapped_new RENAME TO swapped");
+
+        assertThat(cluster.command("load", "swapped", file.toString(), "--again", "--level", "durable")
+                        .out())
+                .contains("an earlier run had loaded 1", "All rows are durable");
+        assertThat(cluster.command(
+                                "load",
+                                "swapped",
+                                write("swapped.csv", "id\n1\n5\n").toString())
+                        .err())
+                .contains("had this one's name before");
+        assertThat(cluster.command(statement).err()).contains("may be a retry");
+        load("swapped", write("swapped.csv", "id\n3\n"), write("other.csv", "id\n1\n4\n"));
+
+        assertThat(rowsOf("FROM swapped ORDER BY 1")).isEqualTo("[[1],[1],[2],[3],[4]]");
     }
 
     @Test

@@ -408,6 +408,21 @@ class WholeFilesTest {
     }
 
     @Test
+    void anEarlyDateInTheOldCalendarIsRefused() throws IOException, SQLException {
+        cluster.sql("CREATE TABLE founded (day DATE, days TEXT)");
+        String old = "(KV_METADATA {'org.apache.spark.legacyDateTime': ''})";
+
+        for (String early : List.of("DATE '1500-01-01' AS day", "[DATE '1500-01-01'] AS days")) {
+            assertThat(cluster.command("load", "founded", parquet("early.parquet", "SELECT " + early, old))
+                            .err())
+                    .contains("old calendar");
+        }
+        cluster.command("load", "founded", parquet("late.parquet", "SELECT DATE '2027-01-05' AS day", old));
+
+        assertThat(rowsOf("SELECT day FROM founded")).isEqualTo("[[\"2027-01-05\"]]");
+    }
+
+    @Test
     void aDeclaredTypeMustKeepTheValuesOfLaterFiles() throws IOException, SQLException {
         String first = parquet("first.parquet", "SELECT 10115 AS code, 1.5::REAL AS kwh");
 
@@ -674,10 +689,14 @@ class WholeFilesTest {
     }
 
     private String parquet(String name, String select) throws SQLException {
+        return parquet(name, select, "");
+    }
+
+    private String parquet(String name, String select, String options) throws SQLException {
         String file = files.resolve(name).toString();
         try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = database.createStatement()) {
-            statement.execute("COPY (%s) TO '%s'".formatted(select, file));
+            statement.execute("COPY (%s) TO '%s' %s".formatted(select, file, options));
         }
         return file;
     }

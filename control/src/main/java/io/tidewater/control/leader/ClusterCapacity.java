@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,10 @@ public final class ClusterCapacity {
     /** About what it takes when stored. Earlier versions of the schema count, since old cuts are read under theirs. */
     private static long definitionChars(TableDefinition table) {
         return 256
+                + Stream.ofNullable(table.formerNames())
+                        .flatMap(List::stream)
+                        .mapToLong(String::length)
+                        .sum()
                 + table.storedColumns()
                         .mapToLong(column -> 24 + column.name().length())
                         .sum()

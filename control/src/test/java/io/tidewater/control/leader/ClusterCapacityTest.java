@@ -166,6 +166,7 @@ class ClusterCapacityTest {
                 table.deletions(),
                 table.erasures(),
                 0,
+                null,
                 null);
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.server.api;
 
+import static io.tidewater.spi.log.ProducerState.REMEMBERED_BATCHES;
+
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -14,12 +16,15 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.service.Services;
+import io.tidewater.server.write.FormerHolders;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.server.write.NamedRows.Match;
 import io.tidewater.server.write.StaleWrites;
+import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.FormerNames;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +40,7 @@ import java.util.function.Supplier;
 final class NamedWrite {
     /** The producer is empty for a write without one. */
     record Terms(
+            boolean hasTableId,
             String producer,
             long sequence,
             int generation,
@@ -74,6 +80,14 @@ final class NamedWrite {
             return start().join();
         } catch (RuntimeException e) {
             refusal = TidewaterException.from(e);
+        }
+        // Its advice would have the writer send the batch again under another sequence.
+        if (refusal.code() == ErrorCode.SEQUENCE_GAP && refusal.problem().outcome() == Outcome.NOT_WRITTEN) {
+            try {
+                requireNoRetryAfterSwap();
+            } catch (RuntimeException e) {
+                throw notWritten(e);
+            }
         }
         if (!mayBeRetry(refusal.code())) {
             throw refusal;
@@ -124,6 +138,9 @@ final class NamedWrite {
     private CompletableFuture<WriteAck> start() {
         try {
             requireName();
+            if (terms.sequence() == 0) {
+                requireNoRetryAfterSwap();
+            }
             return underLatestSchema(this::send);
         } catch (RuntimeException e) {
             throw notWritten(e);
@@ -162,6 +179,35 @@ final class NamedWrite {
         if (refusal.isPresent()) {
             throw refusal.get().toException();
         }
+    }
+
+    /** The table may have a copy of what its name's former holder took. */
+    private void requireNoRetryAfterSwap() {
+        if (terms.hasTableId() || terms.producer().isEmpty()) {
+            return;
+        }
+        WriteGateway writes = services.writes();
+        String principal = terms.access().principal();
+        for (FormerHolders.Known former : FormerHolders.knowing(
+                        terms.producer(), principal, table, services.cluster().state(), writes, terms.deadline())
+                .join()) {
+            long later = former.latest().nextSequence() - terms.sequence();
+            if (later > 0
+                    && (terms.sequence() > 0 || (later <= REMEMBERED_BATCHES && isFirstBatchOf(former.table())))
+                    && !writes.latest(table, principal, terms.producer(), terms.deadline())
+                            .join()
+                            .written()) {
+                throw FormerNames.refusalOfRetry(former.table(), table);
+            }
+        }
+    }
+
+    private boolean isFirstBatchOf(TableDefinition former) {
+        OriginalBatch first = services.writes()
+                .recall(former, terms.access().principal(), terms.producer(), 0, terms.deadline())
+                .join();
+        return former.schemas().reversed().stream()
+                .anyMatch(schema -> rows.compare(first, former, schema.version()) != Match.OTHER_ROWS);
     }
 
     private Optional<Problem> refusalOfName() {

@@ -20,13 +20,16 @@ import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
 import io.tidewater.server.http.RequestArguments;
 import io.tidewater.server.service.Services;
+import io.tidewater.server.write.FormerHolders;
 import io.tidewater.server.write.NamedRows;
 import io.tidewater.server.write.RowLosses;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.LateWrites;
 import io.tidewater.spi.log.OriginalBatch;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.FormerNames;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
@@ -50,7 +53,8 @@ public final class WriteEndpoints {
     }
 
     private void describe(Exchange exchange, List<String> names) {
-        Deadline deadline = RequestArguments.ofQuery(exchange).deadline();
+        RequestArguments arguments = RequestArguments.ofQuery(exchange, "producer");
+        Deadline deadline = arguments.deadline();
         TableDefinition table =
                 services.tables().byName(names.getFirst(), deadline).join().definition();
         Stages.requireAnyRight(exchange.access(), table);
@@ -70,6 +74,21 @@ public final class WriteEndpoints {
                 .put("last_removal", losses.lastRemoval() + edits)
                 .put("edits", edits)
                 .put("last_expiry", losses.lastExpiry());
+        ClusterState state = services.cluster().state();
+        if (!FormerNames.holdersBefore(table, state).isEmpty()) {
+            body.put("has_former_holder", true);
+        }
+        if (arguments.has("producer")) {
+            List<FormerHolders.Known> known = FormerHolders.knowing(
+                            arguments.text("producer"),
+                            exchange.access().principal(),
+                            table,
+                            state,
+                            services.writes(),
+                            deadline)
+                    .join();
+            body.put("former_holder_knows_producer", !known.isEmpty());
+        }
         losses.replacedColumns().forEach(body.putObject("replaced_columns")::put);
         ArrayNode columns = body.putArray("columns");
         table.schema()
@@ -137,6 +156,7 @@ public final class WriteEndpoints {
                 tableName,
                 placement,
                 new NamedWrite.Terms(
+                        arguments.tableId() != null,
                         producer,
                         sequence,
                         generation,

@@ -78,7 +78,8 @@ public final class NativeEndpoints {
                 (request, caller) -> services.tables()
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
                         .thenCompose(table -> KafkaOwners.isClaim(request)
-                                ? kafkaOwners.claim(table.definition(), request, caller.access())
+                                ? kafkaOwners.claim(
+                                        table.definition(), services.cluster().state(), request, caller.access())
                                 : status(table.definition(), request, caller.access())));
         serveCounted(
                 ClientProtocol.RECALL,

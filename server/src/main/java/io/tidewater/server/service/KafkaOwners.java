@@ -6,16 +6,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.KafkaBookmark;
 import io.tidewater.core.KafkaMarkers;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.server.write.FormerHolders;
 import io.tidewater.server.write.WriteGateway;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each of the Kafka sink's producer IDs to one principal. Another would see no bookmark, and write the topic again. The owner
@@ -37,8 +44,12 @@ public final class KafkaOwners {
         return request.sequence() == StatusRequest.UNUSED_SEQUENCE && KafkaMarkers.isClaim(request.producer());
     }
 
-    /** Answers as to the opening of a producer, or fails if the ID is another principal's. */
-    public CompletableFuture<WriteStatus> claim(TableDefinition table, StatusRequest request, Access access) {
+    /**
+     * Answers as to the opening of a producer, or fails if the ID is another principal's. While the ID has no batch, the answer has
+     * the furthest bookmark that it has in a former holder of the table's name.
+     */
+    public CompletableFuture<WriteStatus> claim(
+            TableDefinition table, ClusterState state, StatusRequest request, Access access) {
         access.require(Access.Right.WRITE, table);
         String id = KafkaMarkers.claimedBy(request.producer());
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
@@ -47,13 +58,32 @@ public final class KafkaOwners {
         return writes.latest(table, access.principal(), id, deadline)
                 .thenCompose(own -> (own.written() ? completedFuture(null) : requireUnused(table, id, own, deadline))
                         .thenCompose(_ -> writes.fence(table, SHARED, id, 0, holder, deadline))
-                        .thenApply(owner -> {
+                        .thenCompose(owner -> {
                             if (!owner.held() && !own.written()) {
                                 throw taken(id);
                             }
-                            return new WriteStatus(
-                                    false, owner.level(), null, 0, owner.generation(), owner.incarnation(), true, null);
+                            CompletableFuture<List<FormerHolders.Known>> before = own.written()
+                                    ? completedFuture(List.of())
+                                    : FormerHolders.knowing(id, access.principal(), table, state, writes, deadline);
+                            return before.thenApply(known -> new WriteStatus(
+                                    false,
+                                    owner.level(),
+                                    null,
+                                    0,
+                                    owner.generation(),
+                                    owner.incarnation(),
+                                    true,
+                                    furthestOf(known)));
                         }));
+    }
+
+    private static @Nullable String furthestOf(List<FormerHolders.Known> holders) {
+        return holders.stream()
+                .flatMap(known -> Stream.ofNullable(known.latest().bookmark()))
+                .max(Comparator.comparingLong(bookmark -> KafkaBookmark.parse(bookmark)
+                        .map(KafkaBookmark::nextOffset)
+                        .orElse(-1L)))
+                .orElse(null);
     }
 
     /** An ID can be in use and have no owner, if a sink of an earlier release opened it. Rows count for more than an opening. */

@@ -7,12 +7,13 @@ import io.tidewater.core.batch.AlteredColumns;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.table.FormerNames;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Optional;
 
 /**
  * Judges rows whose writer looked their table up before it changed. They land in the table and columns that the writer named,
- * or are refused. A renamed table is still the one that was named, until another table takes its name.
+ * or are refused. A renamed table is still the one that was named, until another table takes the writer's name or a later one.
  */
 public final class StaleWrites {
     private StaleWrites() {}
@@ -28,12 +29,15 @@ public final class StaleWrites {
         if (table.name().equalsIgnoreCase(name)) {
             return Optional.empty();
         }
-        return state.findTable(name)
-                .filter(holder -> holder.definition().id() != table.id())
-                .map(_ -> Problem.of(
+        return FormerNames.since(name, table)
+                .filter(given -> state.findTable(given)
+                        .filter(holder -> holder.definition().id() != table.id())
+                        .isPresent())
+                .findFirst()
+                .map(taken -> Problem.of(
                                 ErrorCode.NOT_FOUND,
                                 "Another table now has the name %s. Look the table up again, and send these rows with a new producer"
-                                        .formatted(name))
+                                        .formatted(taken))
                         .withOutcome(Outcome.NOT_WRITTEN));
     }
 

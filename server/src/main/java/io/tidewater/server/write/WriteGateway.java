@@ -234,6 +234,13 @@ public final class WriteGateway implements RowWriter {
         return askLeader(FORWARD_RECALL, table, request, access.principal());
     }
 
+    /** One of a producer's last batches. The caller checks the rights. */
+    public CompletableFuture<OriginalBatch> recall(
+            TableDefinition table, String principal, String producerId, long sequence, Deadline deadline) {
+        StatusRequest request = new StatusRequest(table.id(), producerId, sequence, null, deadline.remainingMillis());
+        return askLeader(FORWARD_RECALL, table, request, principal);
+    }
+
     private <T> CompletableFuture<T> askLeader(
             Method<StatusRequest, T> method, TableDefinition table, StatusRequest request, String principal) {
         if (request.producer().isEmpty()) {

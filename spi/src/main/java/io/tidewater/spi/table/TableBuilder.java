@@ -26,6 +26,7 @@ public final class TableBuilder {
     private Erasures erasures;
     private @Nullable List<Integer> clusterBy;
     private int editedFrom;
+    private @Nullable List<String> formerNames;
 
     TableBuilder(TableDefinition table) {
         id = table.id();
@@ -47,10 +48,16 @@ public final class TableBuilder {
         erasures = table.erasures();
         clusterBy = table.clusterBy();
         editedFrom = table.editedFrom();
+        formerNames = table.formerNames();
     }
 
     public TableBuilder name(String value) {
         name = value;
+        return this;
+    }
+
+    public TableBuilder formerNames(List<String> value) {
+        formerNames = List.copyOf(value);
         return this;
     }
 
@@ -151,6 +158,7 @@ public final class TableBuilder {
                 deletions,
                 erasures,
                 editedFrom,
-                clusterBy);
+                clusterBy,
+                formerNames);
     }
 }

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param deletions the DELETEs from below feature level 7, oldest first. All came before any edit
  * @param editedFrom the schema version that was made for its first edit, or 0. The catalog has the edits themselves
  * @param clusterBy the field IDs by which its past days are sorted, or null if that is the key alone. They never change
+ * @param formerNames oldest first, or null if no rename is recorded
  */
 public record TableDefinition(
         long id,
@@ -55,7 +56,8 @@ public record TableDefinition(
         @Since(Edit.LEVEL) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         int editedFrom,
 
-        @Since(7) @Nullable List<Integer> clusterBy) {
+        @Since(7) @Nullable List<Integer> clusterBy,
+        @Since(FormerNames.LEVEL) @Nullable List<String> formerNames) {
     public static final int NO_FIELD = 0;
 
     /**
@@ -116,6 +118,7 @@ public record TableDefinition(
                 List.of(),
                 Erasures.NONE,
                 0,
+                null,
                 null);
     }
 

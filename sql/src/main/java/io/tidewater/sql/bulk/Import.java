@@ -72,6 +72,7 @@ public final class Import {
     private final boolean isIncremental;
     private final ObjectStore folder;
     private final ImportedFiles known = new ImportedFiles();
+    private final List<ImportedFiles> ofFormerHolders = new ArrayList<>();
     private Progress progress = new Progress(0, 0, 0, 0, 0);
     private String lastKey = "";
     private boolean isDone;
@@ -92,6 +93,13 @@ public final class Import {
         folder = services.external().open(pattern.folder());
     }
 
+    /** Makes the survey fail at a new file that this log has. It is of a table which had the name before, and may have been copied. */
+    public void avoidThoseOf(EditLog log, Deadline deadline) {
+        ImportedFiles imported = new ImportedFiles();
+        imported.catchUp(log, services.catalog(), deadline);
+        ofFormerHolders.add(imported);
+    }
+
     /** Counts the files, before any turn is taken. The log may be behind. */
     public void survey(EditLog log, Runnable check, Deadline deadline) {
         catchUp(log, deadline);
@@ -104,6 +112,11 @@ public final class Import {
             SourceFile file = SourceFile.of(pattern.folder(), entry);
             if (known.contains(file)) {
                 skipped++;
+            } else if (ofFormerHolders.stream().anyMatch(imported -> imported.hasAddressOf(file))) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST,
+                        "%s was loaded into the table that had this one's name before, and this one may be a copy. Name only new files. To load all again, give the table another name meanwhile, or COPY them"
+                                .formatted(file.address()));
             } else {
                 files++;
                 bytes += file.sizeBytes();

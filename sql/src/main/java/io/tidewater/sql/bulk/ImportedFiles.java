@@ -58,6 +58,10 @@ final class ImportedFiles {
         return known != null;
     }
 
+    boolean hasAddressOf(SourceFile file) {
+        return versions.containsKey(nameOf(file));
+    }
+
     private static long nameOf(SourceFile file) {
         return hash(file.address().toString());
     }

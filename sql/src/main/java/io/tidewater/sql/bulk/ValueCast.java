@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isKept true where the value is null or stays the same. Null if all do
  * @param isSpelled whether it gives strings instead, which {@link SpelledValues} converts
  */
-record ValueCast(String converted, @Nullable String isKept, boolean isSpelled) {
+public record ValueCast(String converted, @Nullable String isKept, boolean isSpelled) {
     private ValueCast(String converted, @Nullable String isKept) {
         this(converted, isKept, false);
     }
@@ -71,7 +71,7 @@ record ValueCast(String converted, @Nullable String isKept, boolean isSpelled) {
     }
 
     /** The SQL for whether a value has no date or time that the {@link OldCalendar} has shifted. */
-    static String isInBothCalendars(String value, String type) {
+    public static String isInBothCalendars(String value, String type) {
         return "NOT "
                 + SqlType.parse(type)
                         .anyLeaf(

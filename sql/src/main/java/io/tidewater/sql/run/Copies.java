@@ -10,10 +10,10 @@ import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.split.SpreadRows;
-import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.SqlResult;
+import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.bulk.BulkServices;
 import io.tidewater.sql.bulk.Destination;
@@ -155,12 +155,19 @@ final class Copies implements AutoCloseable {
 
     /** Returns the table's ID. */
     private long survey(ParsedCommand.CopyFrom command, Import files, RunningQuery query) {
-        long tableId =
-                edits.tableNamed(command.table(), Access.Right.WRITE, query).id();
-        TableEdits current =
-                query.await(services.catalog().edits().atLeast(tableId, Integer.MAX_VALUE, query.deadline()));
-        files.survey(current.log(), () -> check(query), query.deadline());
-        return tableId;
+        TableDefinition table = edits.tableNamed(command.table(), Access.Right.WRITE, query);
+        for (TableDefinition former : edits.formerHoldersOf(table)) {
+            if (former.isEdited()) {
+                files.avoidThoseOf(logOf(former, query), query.deadline());
+            }
+        }
+        files.survey(logOf(table, query), () -> check(query), query.deadline());
+        return table.id();
+    }
+
+    private EditLog logOf(TableDefinition table, RunningQuery query) {
+        return query.await(services.catalog().edits().atLeast(table.id(), Integer.MAX_VALUE, query.deadline()))
+                .log();
     }
 
     private Deletes.Done step(

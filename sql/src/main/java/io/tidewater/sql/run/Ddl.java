@@ -21,6 +21,7 @@ import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Erasures;
+import io.tidewater.spi.table.FormerNames;
 import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -455,6 +456,11 @@ final class Ddl {
                 view -> views.compile(table, view, deadline).tableColumns());
         if (!altered.name().equalsIgnoreCase(table.name()) && cluster.featureLevel() >= 6) {
             altered = altered.withPlainViews(altered.revision(), homes().leftBy(table));
+        }
+        if (!altered.name().equalsIgnoreCase(table.name()) && cluster.featureLevel() >= FormerNames.LEVEL) {
+            altered = altered.toBuilder()
+                    .formerNames(FormerNames.afterRename(table))
+                    .build();
         }
         if (altered.revision() != table.revision()) {
             replace(altered, query);

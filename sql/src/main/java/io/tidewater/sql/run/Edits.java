@@ -22,6 +22,7 @@ import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.EditCommits;
 import io.tidewater.spi.table.Deletion;
 import io.tidewater.spi.table.Edit;
+import io.tidewater.spi.table.FormerNames;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.ResolveTools;
 import io.tidewater.sql.statement.ParsedCommand;
@@ -353,6 +354,10 @@ final class Edits {
                 .toException();
     }
 
+    List<TableDefinition> formerHoldersOf(TableDefinition table) {
+        return FormerNames.holdersBefore(table, cluster.state());
+    }
+
     TableDefinition tableNamed(String name, Access.Right right, RunningQuery query) {
         return names.require(name, query.access(), right, query.deadline())
                 .require(ObjectKind.TABLE)
@@ -371,7 +376,12 @@ final class Edits {
         if (sequence != null) {
             TableDefinition table = Proposals.withoutEffect(
                     () -> sequence.tableId() == 0
-                            ? tableNamed(name, right, query)
+                            ? SwappedRetries.admit(
+                                    tableNamed(name, right, query),
+                                    Objects.requireNonNull(originOf(query)),
+                                    cluster.state(),
+                                    cuts.get().editCommits(),
+                                    query.deadline())
                             : names.requireById(sequence.tableId(), name, query.access(), right, query.deadline()),
                     query);
             Deletes.Done done =
