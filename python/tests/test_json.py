@@ -98,7 +98,7 @@ def test_python_changes_no_string_for_its_neighbours_or_an_earlier_column(client
     client.query(f"CREATE TABLE {table} (note TEXT, spare JSON) WITH (partitions = 1)")
     producer = client.producer(table)
 
-    with pytest.raises(TidewaterError, match="INVALID_ROW: Column note has lists or dicts beside 'fuse blown'"):
+    with pytest.raises(TidewaterError, match="INVALID_ROW: Column note mixes other types with 'fuse blown'"):
         producer.write(pandas.DataFrame({"note": ["fuse blown", ["two", "notes"]]}))
     producer.write([{"note": Decimal("1.10")}])
     client.query(f"ALTER TABLE {table} RENAME COLUMN note TO old")
@@ -109,6 +109,19 @@ def test_python_changes_no_string_for_its_neighbours_or_an_earlier_column(client
         {"old": "1.10", "note": None},
         {"old": None, "note": "2.20"},
     ]
+
+
+def test_python_puts_neither_a_unions_strings_in_quotes_nor_json_in_a_blob(client, table):
+    client.query(f"CREATE TABLE {table} (note TEXT, raw BLOB) WITH (partitions = 1)")
+    producer = client.producer(table)
+    members = [pyarrow.array(["fuse blown", "x"]), pyarrow.array([1, 2])]
+    union = pyarrow.UnionArray.from_sparse(pyarrow.array([0, 1], pyarrow.int8()), members)
+
+    for rows in pyarrow.table({"note": union}), pyarrow.table({"raw": [[1]]}), pandas.DataFrame({"RAW": [[1]]}):
+        with pytest.raises(TidewaterError, match="INVALID_ROW: Column"):
+            producer.write(rows)
+
+    assert client.query(f"FROM {table}").to_dicts() == []
 
 
 def test_json_within_a_results_lists_and_structs_keeps_every_digit(cluster, client, events):

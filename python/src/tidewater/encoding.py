@@ -23,6 +23,9 @@ if TYPE_CHECKING:
 Rows: TypeAlias = "Iterable[Mapping[str, Any]] | pandas.DataFrame | pyarrow.Table | pyarrow.RecordBatch"
 Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.RecordBatch"
 
+#: Whether the table's column of a name has a type whose name begins with one of these.
+HasType: TypeAlias = Callable[[str, tuple[str, ...]], bool]
+
 _BYTES = (bytes, bytearray, memoryview)
 _IMMUTABLE = frozenset({type(None), bool, int, float, str, bytes, decimal.Decimal, datetime.date, datetime.datetime})
 _JSON_SCALARS = frozenset({type(None), bool, int, float, str})
@@ -166,18 +169,18 @@ def _with_index(frame: "pandas.DataFrame") -> "pandas.DataFrame":
     return frame.reset_index(level=named) if named else frame
 
 
-def _from_frame(frame: "pandas.DataFrame") -> pyarrow.Table:
+def _from_frame(frame: "pandas.DataFrame", has_type: HasType) -> pyarrow.Table:
     frame = frame.copy(deep=False)
     for index, name in enumerate(frame.columns):
         column = frame.iloc[:, index]
         if getattr(column.dtype, "categories", column).dtype == object:
-            values = _made_alike(column, name)
+            values = _made_alike(column, name, has_type)
             if values is not None:
                 frame.isetitem(index, type(column)(values, index=column.index, dtype=object))
     return pyarrow.Table.from_pandas(frame, preserve_index=False)
 
 
-def _made_alike(column: "pandas.Series[Any]", name: str) -> list[object] | None:
+def _made_alike(column: "pandas.Series[Any]", name: str, has_type: HasType) -> list[object] | None:
     """Arrow gives a column of objects one type and forces the others into it: True becomes 1.0, and 7 a day of 1970.
 
     So only a mixture that one type holds may pass. Returns None if the values already have one class.
@@ -185,9 +188,8 @@ def _made_alike(column: "pandas.Series[Any]", name: str) -> list[object] | None:
     classes = set(map(type, column.dropna()))
     # Arrow would give all objects the same names, and all numbers in one place the same type.
     if any(issubclass(kind, Collection) for kind in classes - {str, *_BYTES}) and any(map(_is_nested, column)):
-        return [
-            None if missing else _cell_as_json(cell, name) for cell, missing in zip(column, column.isna(), strict=True)
-        ]
+        cells = [None if missing else cell for cell, missing in zip(column, column.isna(), strict=True)]
+        return [*_as_json(cells, name, has_type)]
     # Arrow would take a NumPy time's unit of 10 s for 1 s.
     if len(classes) <= 1 and not any(kind.__name__ == "datetime64" for kind in classes):
         return None
@@ -212,12 +214,16 @@ def _is_nested(value: object) -> bool:
     return isinstance(value, Mapping) or _is_list(value)
 
 
-def _cell_as_json(cell: object, name: str) -> str | None:
+def _as_json(cells: list[Any], name: str, has_type: HasType) -> list[str | None]:
     """A string is refused, since it means itself in a column of text, and what it spells in one of JSON."""
-    if not _is_nested(cell) and _family(_without_numpy(cell)) not in (bool, int, float, decimal.Decimal):
-        message = f"Column {name} has lists or dicts beside {cell!r}; write dicts, or make each cell JSON's text"
-        raise TidewaterError("INVALID_ROW", message[:_MAX_MESSAGE], outcome="not_written")
-    return _json_text(cell)
+    present = [cell for cell in cells if cell is not None]
+    for cell in present:
+        if not _is_nested(cell) and _family(_without_numpy(cell)) not in (bool, int, float, decimal.Decimal):
+            message = f"Column {name} mixes other types with {cell!r}; write dicts, or give the column one type"
+            raise TidewaterError("INVALID_ROW", message[:_MAX_MESSAGE], outcome="not_written")
+    if present and has_type(name, ("BLOB",)):
+        raise TidewaterError("INVALID_ROW", f"Column {name} takes bytes, and no nested value", outcome="not_written")
+    return [_json_text(cell) for cell in cells]
 
 
 def _without_numpy(value: Any) -> object:
@@ -258,14 +264,18 @@ def _refuse_addresses(rows: "pyarrow.Table | pyarrow.RecordBatch") -> None:
             raise TidewaterError("INVALID_ROW", message, outcome="not_written")
 
 
-def _without_nesting(rows: "pyarrow.Table | pyarrow.RecordBatch") -> "pyarrow.Table | pyarrow.RecordBatch":
+def _without_nesting(
+    rows: "pyarrow.Table | pyarrow.RecordBatch", has_type: HasType
+) -> "pyarrow.Table | pyarrow.RecordBatch":
     """Structs, maps and lists become JSON's text."""
     for index, field in enumerate(rows.schema):
         if pyarrow.types.is_nested(field.type):
             values = rows.column(index).to_pylist()
             if _has_map(field.type):
                 values = [_with_objects(value, field.type, field.name) for value in values]
-            rows = rows.set_column(index, field.name, pyarrow.array(map(_json_text, values), "large_string"))
+            rows = rows.set_column(
+                index, field.name, pyarrow.array(_as_json(values, field.name, has_type), "large_string")
+            )
     return rows
 
 
@@ -310,23 +320,23 @@ def names_in(rows: Sliceable) -> set[str]:
     return set().union(*rows) if isinstance(rows, list) else set(rows.schema.names)
 
 
-def to_sequence(rows: Rows, is_column: Callable[[str], bool], is_text: Callable[[str], bool]) -> Sliceable:
+def to_sequence(rows: Rows, is_column: Callable[[str], bool], has_type: HasType) -> Sliceable:
     if hasattr(rows, "to_parquet"):
-        return _without_nesting(_from_frame(_with_index(cast("pandas.DataFrame", rows))))
+        return _without_nesting(_from_frame(_with_index(cast("pandas.DataFrame", rows)), has_type), has_type)
     if isinstance(rows, pyarrow.Table | pyarrow.RecordBatch):
         _refuse_lost_index(rows.schema, is_column)
         _refuse_addresses(rows)
-        return _without_nesting(rows)
+        return _without_nesting(rows, has_type)
     copies = list(map(_as_it_is_now, [rows] if isinstance(rows, Mapping) else rows))
-    _spell_decimals([row for row in copies if isinstance(row, dict)], is_text)
+    _spell_decimals([row for row in copies if isinstance(row, dict)], has_type)
     return copies
 
 
-def _spell_decimals(rows: list[dict[str, Any]], is_text: Callable[[str], bool]) -> None:
+def _spell_decimals(rows: list[dict[str, Any]], has_type: HasType) -> None:
     """A column of text takes no number."""
     holding = [row for row in rows if decimal.Decimal in map(type, row.values())]
     names = {name for row in holding for name, value in row.items() if isinstance(value, decimal.Decimal)}
-    for name in filter(is_text, names):
+    for name in (name for name in names if has_type(name, ("TEXT", "VARCHAR"))):
         for row in holding:
             if isinstance(row.get(name), decimal.Decimal):
                 row[name] = str(row[name])

@@ -19,7 +19,6 @@ Level: TypeAlias = Literal["accepted", "replicated", "durable"]
 _REMEMBERED_BATCHES = 32
 _MAX_BODY_BYTES = 64 << 20
 _NEVER_USED_SEQUENCE = 2**63 - 1
-_TEXT_TYPES = ("TEXT", "VARCHAR")
 
 
 @dataclass(frozen=True)
@@ -126,7 +125,7 @@ class Producer:
         """
         if self._write:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
-        whole = to_sequence(rows, lambda name: name.lower() in _types_of(self._columns()), self._is_text)
+        whole = to_sequence(rows, lambda name: name.lower() in _types_of(self._columns()), self._has_type)
         before = self._bookmark
         write = self._begin(whole, level)
         left = self._bookmark.inherited
@@ -479,12 +478,12 @@ class Producer:
     def _columns(self) -> Any:
         return self._transport.call(self._path, self._timeout)["columns"]
 
-    def _is_text(self, name: str) -> bool:
-        """A stale no leads to a refusal. A stale yes could put a string in a column of JSON, so it is checked."""
+    def _has_type(self, name: str, types: tuple[str, ...]) -> bool:
+        """A yes is checked afresh, since a stale one could put a string in a column of JSON."""
         folded = str(name).lower()
-        if self._types.get(folded, "TEXT").startswith(_TEXT_TYPES):
+        if folded not in self._types or self._types[folded].startswith(types):
             self._types = _types_of(self._columns())
-        return self._types.get(folded, "").startswith(_TEXT_TYPES)
+        return self._types.get(folded, "").startswith(types)
 
     def _status(self, sequence: int, level: Level = "replicated") -> Any:
         body = {
