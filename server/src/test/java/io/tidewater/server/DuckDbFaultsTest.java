@@ -195,6 +195,34 @@ class DuckDbFaultsTest extends ClientFixture {
     }
 
     @Test
+    void anEraseFailsIfItsConditionDoesOnADeadRow() {
+        rowsOf("CREATE TABLE codes (id INTEGER, code TEXT, zone TEXT) WITH (partitions = 1)");
+        rowsOf("INSERT INTO codes VALUES (1, '7', 'UTC'), (2, 'no. 7', 'nowhere'), (3, '7', 'UTC'), (4, NULL, 'UTC')");
+        rowsOf("DELETE FROM codes");
+
+        for (String condition : List.of(
+                "code::INTEGER = 7",
+                "NOT (id > 9 OR code::INTEGER <> 7)",
+                "code::INTEGER IN (1, 2, 3, 4, 5, 6, 7)",
+                "code IN (1, 2, 3, 4, 5, 6, 7) AND id + 1 > 0",
+                "CASE WHEN id > 0 AND code::INTEGER = 7 THEN 1 ELSE 0 END = 1")) {
+            assertThatThrownBy(() -> rowsOf("ERASE FROM codes WHERE " + condition))
+                    .as(condition)
+                    .hasMessageContaining("fails on 1 stored rows");
+        }
+        assertThatThrownBy(() -> rowsOf("ERASE FROM codes WHERE hour(now() AT TIME ZONE zone) >= 0"))
+                .hasMessageContaining("nowhere");
+        for (String condition : List.of("code::INTEGER = 7 AND id + 0 = 1", "TRY(code::INTEGER) = 7")) {
+            assertThat(client.query("ERASE FROM codes WHERE " + condition)
+                            .toList()
+                            .getFirst()
+                            .get("rows"))
+                    .as(condition)
+                    .hasToString("1");
+        }
+    }
+
+    @Test
     void aDeleteTakesTheMonthsOfAViewsIntervalFirst() {
         client.query("CREATE TABLE leases (id INTEGER, ends TIMESTAMPTZ)").toList();
         client.query("INSERT INTO leases VALUES (1, '2024-03-31'), (2, '2024-04-15')")

@@ -235,14 +235,24 @@ final class Erases {
         Selects.Planned planned = selects.plan(closed.rows(), query);
         ErasureCondition condition = ErasureCondition.upTo(
                 Deletes.boundaryOf(next), closed.predicate(), closed.fieldIds(), planned.filters());
-        return new Matches(
-                closed,
+        ConditionMatches stored = planned.matches(begun.cut(), true);
+        FoundRows rows = stored.find(
                 condition,
-                planned.matches(begun.cut(), true)
-                        .find(
-                                condition,
-                                begun.table(),
-                                () -> new FoundRows(begun.table(), begun.cut().floors(), maxBytes)));
+                begun.table(),
+                () -> new FoundRows(begun.table(), begun.cut().floors(), maxBytes));
+        if (closed.form() == ConditionForm.OTHER) {
+            FoundRows possible = stored.findInPlace(
+                    ErasureCondition.upTo(
+                            condition.boundary(), closed.possible(), closed.fieldIds(), planned.filters()),
+                    begun.table(),
+                    new FoundRows(begun.table(), begun.cut().floors(), 0));
+            if (possible.count() > rows.count()) {
+                throw SqlErrors.invalid(
+                        "The condition fails on %s stored rows, which may be deleted or replaced ones. To pass over them, put the expression that fails in TRY(...)",
+                        possible.count() - rows.count());
+            }
+        }
+        return new Matches(closed, condition, rows);
     }
 
     /** The one that misses no row which may be meant, if it takes no live row which may not be. */
