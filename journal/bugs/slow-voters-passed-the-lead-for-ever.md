@@ -13,4 +13,4 @@ So elections from another cause, more often than every 15 s, still keep a slow n
 
 **Cost.** None known.
 
-**Test.** `SlowVotersTest`. Both methods failed before.
+**Test.** `SlowVotersTest`. Both methods failed before. The second first asserted who wins the very next election, and failed once on saturated cores, where a slow voter won one. It now asserts whom the leader asks, and who leads in the end.

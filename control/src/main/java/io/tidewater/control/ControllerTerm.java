@@ -190,10 +190,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             Thread.startVirtualThread(dependencies.voter()::yieldLead);
         } else if (self != null && handicapOf(self) > 0) {
             yieldedAtMillis = nowMillis();
-            Thread.startVirtualThread(() -> dependencies.voter().yieldLeadTo(id -> {
-                Member voter = members.get(id);
-                return voter != null && voter.state() == Member.State.UP && handicapOf(voter) < handicapOf(self);
-            }));
+            Thread.startVirtualThread(() -> dependencies.voter().yieldLeadTo(id -> isBetterOff(members.get(id), self)));
         } else if (dependencies.storeMonitor().isLost() || (controller.isInDoubt() && storeTrouble != null)) {
             yieldedAtMillis = nowMillis();
             // A new leader grants leases before it reads the record. Handing over to just any voter could therefore
@@ -202,6 +199,10 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                     .voter()
                     .yieldLeadTo(voter -> dependencies.storeMonitor().isReachedBy(voter) && !ended));
         }
+    }
+
+    static boolean isBetterOff(@Nullable Member voter, Member leader) {
+        return voter != null && voter.state() == Member.State.UP && handicapOf(voter) < handicapOf(leader);
     }
 
     /** How badly it would lead. A slow disk delays changes, a lost store stops those of definitions, and a broken network stops any. */

@@ -53,8 +53,13 @@ class SlowVotersTest extends ClusterFixture {
 
         reportDisks(List.of(leader), 400);
 
-        await("another leads", () -> !nodes.leader().equals(leader));
-        assertThat(nodes.leader()).isEqualTo(others.getLast());
+        // Any voter may win an election that has failed once, so only the end is certain.
+        await("the sound one leads", () -> others.getLast().equals(nodes.leader()));
+        Map<String, Member> members = nodes.awaitState(
+                        "both are slow", state -> state.members().get(leader).slowAt() != null)
+                .members();
+        assertThat(others.stream().filter(id -> ControllerTerm.isBetterOff(members.get(id), members.get(leader))))
+                .containsExactly(others.getLast());
     }
 
     private void reportDisks(List<String> ids, int millis) {
