@@ -355,6 +355,21 @@ class SerialEditsTest {
     }
 
     @Test
+    void aTransactionsInsertBringsNoErasedRowBack() throws SQLException {
+        createWithRows("doubled", Keys.NONE);
+        try (Connection connection = begin();
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("INSERT INTO doubled SELECT * FROM doubled");
+            cluster.sql(1, "ERASE FROM doubled WHERE id = 2");
+            assertState("40001", connection::commit);
+
+            statement.executeUpdate("INSERT INTO doubled SELECT * FROM doubled WHERE id = 0");
+            connection.commit();
+        }
+        assertThat(rows("SELECT id FROM doubled WHERE r = 0")).containsExactly("[0]", "[0]", "[1]");
+    }
+
+    @Test
     void transactionsOnOtherRowsCommitSideBySide() throws SQLException {
         createWithRows("apart", Keys.VERSION);
         List<String> statements = List.of(
@@ -376,6 +391,34 @@ class SerialEditsTest {
             }
         }
         assertThat(rows("SELECT id, a FROM apart WHERE r = 0")).containsExactly("[0,11]", "[1,7]", "[3,5]", "[9,9]");
+    }
+
+    @Test
+    void anyConditionConflictsOnlyWithAnEditThatBringsARowIntoIt() throws SQLException {
+        createWithRows("unfiltered", Keys.KEY);
+        cluster.sql(1, "CREATE TABLE wanted AS SELECT 7 AS grp");
+        int id = 10;
+        for (String sql : List.of(
+                "UPDATE unfiltered SET a = a + ? WHERE abs(grp) = 7 AND day <= now()",
+                "UPDATE unfiltered SET a = a + ? FROM wanted WHERE unfiltered.grp = wanted.grp",
+                "INSERT INTO unfiltered REPLACE WHERE abs(grp) = 7 VALUES (1, ?, current_date, 7, 0, 0, 1)",
+                "DELETE FROM unfiltered WHERE grp * ? IN (FROM wanted)")) {
+            for (int grp : List.of(7, 8)) {
+                String insert = "INSERT INTO unfiltered VALUES (1, %s, DATE '%s', %s, 0, 0, 1)";
+                cluster.sql(1, insert.formatted(id++, today, 7));
+                try (Connection connection = begin();
+                        PreparedStatement statement = connection.prepareStatement(sql)) {
+                    statement.setInt(1, 1);
+                    assertThat(statement.executeUpdate()).isPositive();
+                    send(1, once(insert.formatted(id++, today, grp))).ok();
+                    if (grp == 7) {
+                        assertState("40001", connection::commit);
+                    } else {
+                        connection.commit();
+                    }
+                }
+            }
+        }
     }
 
     @Test

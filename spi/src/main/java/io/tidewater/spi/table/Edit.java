@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Since;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Laggard;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param added the rows that it and the earlier edits have added
  * @param origin null if it came without a producer
  * @param imported the files that a COPY has read, as the bytes of {@code ImportedFiles}. They are kept as positions are
+ * @param source kept only with an origin, for the answer to a retry
  */
 @Since(Edit.LEVEL)
 public record Edit(
@@ -35,7 +38,8 @@ public record Edit(
         List<Deletion> removed,
         AddedRows added,
         @Nullable Origin origin,
-        @Nullable DeletedPositions imported) {
+        @Nullable DeletedPositions imported,
+        @Since(Source.LEVEL) @Nullable Source source) {
     /** The feature level that has edits. */
     public static final int LEVEL = 7;
 
@@ -47,8 +51,34 @@ public record Edit(
      */
     public record Origin(String producer, long sequence, int generation, int checksum) {}
 
+    /** The cut that a statement's new rows come from, and the partitions that it read at an older position. */
+    @Since(Source.LEVEL)
+    public record Source(Token cut, List<Laggard> behind) {
+        /** The feature level from which an edit keeps it, and from which its checksum covers the cuts that it was given. */
+        public static final int LEVEL = 8;
+
+        public static final Source NONE = new Source(Token.of(List.of()), List.of());
+
+        private int sizeBytes() {
+            return cut.toString().length() + behind.toString().length();
+        }
+    }
+
     public Edit {
         basis = PackedBoundary.of(basis);
+    }
+
+    public Edit(
+            int number,
+            long id,
+            int schemaVersion,
+            List<Long> basis,
+            long rows,
+            List<Deletion> removed,
+            AddedRows added,
+            @Nullable Origin origin,
+            @Nullable DeletedPositions imported) {
+        this(number, id, schemaVersion, basis, rows, removed, added, origin, imported, null);
     }
 
     /** The least cut that has it. */
@@ -84,6 +114,7 @@ public record Edit(
     int inlineBytes() {
         return PackedBoundary.of(basis).bytes().length
                 + (imported == null || imported.object() != null ? 0 : imported.sizeBytes())
+                + (source == null ? 0 : source.sizeBytes())
                 + removed.stream()
                         .mapToInt(part -> part.packedBytes() + part.predicate().length())
                         .sum();

@@ -27,6 +27,7 @@ import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.sql.Untyped;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.Erasures;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.bulk.BulkServices;
@@ -513,7 +514,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     /** Its cut is that of the tables which it has copied from, as a small INSERT's is, or else its token. */
     private static SqlResult edited(String tag, Deletes.Done done, RunningQuery query) {
         query.end(null);
-        RunningQuery.Source source = query.source();
+        Edit.Source source = query.source();
         Token cut = source.cut().cuts().isEmpty() ? done.token() : source.cut();
         return new FinishedResult(
                 tag,

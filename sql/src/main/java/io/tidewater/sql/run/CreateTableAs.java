@@ -13,8 +13,10 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.EditStore;
+import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.StagingTables;
 import io.tidewater.spi.table.TableDefinition;
@@ -137,13 +139,11 @@ final class CreateTableAs {
             if (!spread.partsWrite(query)) {
                 query.holdMemory(services.pool).growTo(EditStore.RowFiles.BUFFER_BYTES);
             }
-            long rows = ddl.edits().fill(staging, ddl.edits().streamed(_ -> source.rows::next, spread, query), query);
-            Token cutRead = source.read.token();
+            long rows = ddl.edits().fill(staging, writing(source), query);
             ddl.edits().requireNoErasure(query);
             persist(() -> name(source.table()));
             if (!exists) {
                 ddl.awaitPartitions(source.table, query);
-                query.noteSource(cutRead, source.read.behind());
                 Cut filled = new Cut(
                         tableId,
                         new long[staging.partitionCount()],
@@ -161,6 +161,15 @@ final class CreateTableAs {
         } finally {
             discardUnlessNamed(staging);
         }
+    }
+
+    private Edits.RowWriting writing(Source source) {
+        return (table, turn) -> {
+            List<TableEdits.AddedFile> files =
+                    ddl.edits().streamed(_ -> source.rows::next, spread, query).write(table, turn);
+            query.noteSource(new Edit.Source(source.read.token(), source.read.behind()));
+            return files;
+        };
     }
 
     private void stage(TableDefinition staging) {

@@ -33,6 +33,7 @@ import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.ParsedCommand;
 import io.tidewater.sql.tree.SqlErrors;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -440,7 +441,7 @@ final class Deletes {
         };
     }
 
-    /** Each part waits for its own turn, gives it back at its end, and is cancelled with the whole. */
+    /** Each part waits for its own turn, gives it back at its end, and is cancelled with the whole. It has the whole's clock. */
     <T> T asPartOf(RunningQuery whole, List<Token> at, Function<RunningQuery, T> work) {
         QueryRequest request = whole.request();
         return asPartOf(
@@ -453,16 +454,23 @@ final class Deletes {
                         false,
                         request.level(),
                         whole.deadline().remainingMillis()),
+                whole.startedAt(),
                 work);
     }
 
     /** A part with all the whole's options, which chooses its cuts anew. */
     <T> T asRerunOf(RunningQuery whole, Function<RunningQuery, T> work) {
-        return asPartOf(whole, whole.request().begunAt(System.nanoTime() - whole.elapsedMicros() * 1_000), work);
+        return asPartOf(
+                whole,
+                whole.request().begunAt(System.nanoTime() - whole.elapsedMicros() * 1_000),
+                whole.startedAt(),
+                work);
     }
 
-    private <T> T asPartOf(RunningQuery whole, QueryRequest request, Function<RunningQuery, T> work) {
-        RunningQuery part = whole.hold(log.beginPart(whole, request), running -> running.end(RunningQuery.cancelled()));
+    /** @param now what {@code now()} gives in it */
+    <T> T asPartOf(RunningQuery whole, QueryRequest request, Instant now, Function<RunningQuery, T> work) {
+        RunningQuery part =
+                whole.hold(log.beginPart(whole, request, now), running -> running.end(RunningQuery.cancelled()));
         try {
             T result = work.apply(part);
             part.end(null);

@@ -23,9 +23,11 @@ import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.ResolveTools;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -96,8 +98,8 @@ final class EditJudge {
                 query);
         EditReading.Held held = read.held();
         return since.mayHaveExpired(draft.leastTime())
-                        || since.haveEditsChanged(read, log)
                         || (held != null && since.haveChanged(held))
+                        || since.haveEditsChanged(read, log)
                 ? Optional.of(new Conflict(Conflict.Kind.ROWS, name))
                 : Optional.empty();
     }
@@ -200,7 +202,7 @@ final class EditJudge {
             }
             Cut last = then.join(log.recent().getLast().cutIn(table.id())).withFloors(latest.floors());
             Set<Integer> tested = read.scans().stream()
-                    .flatMap(List::stream)
+                    .flatMap(scan -> scan.filters().stream())
                     .map(ColumnFilter::fieldId)
                     .collect(Collectors.toSet());
             // A filter on a column that has changed since is left out.
@@ -209,32 +211,40 @@ final class EditJudge {
                     .filter(columnsAt(table, then, query.deadline())::contains)
                     .filter(read.table().schema().columns()::contains)
                     .toList();
-            List<ColumnFilter> common = read.scans().getFirst().stream()
+            List<ColumnFilter> common = read.scans().getFirst().filters().stream()
                     .filter(filter -> known.stream().anyMatch(column -> column.fieldId() == filter.fieldId()))
-                    .filter(filter -> read.scans().stream().allMatch(scan -> scan.contains(filter)))
+                    .filter(filter -> read.scans().stream()
+                            .allMatch(scan -> scan.filters().contains(filter)))
                     .toList();
             List<Column> columns =
                     Stream.concat(known.stream(), Stream.of(Column.SIGN)).toList();
-            return anyMatch(
-                    scans().scan(changesUpTo(last, columns, common), query.deadline()),
-                    changes -> passesAny(read.scans(), known, changes));
+            List<EditReading.Scan> untouched = new ArrayList<>(read.scans());
+            List<EditReading.Scan> touched = new ArrayList<>();
+            var _ = anyMatch(scans().scan(changesUpTo(last, columns, common), query.deadline()), found -> {
+                Predicate<EditReading.Scan> passesAny = testOf(known, found);
+                untouched.removeIf(scan -> passesAny.test(scan) && touched.add(scan));
+                return untouched.isEmpty() || touched.stream().anyMatch(scan -> scan.recheck() == null);
+            });
+            return touched.stream().anyMatch(scan -> scan.recheck() == null)
+                    || !touched.stream()
+                            .allMatch(scan ->
+                                    Objects.requireNonNull(scan.recheck()).findsNoOthersAt(last, query));
         }
 
-        /** @param found it begins with the known columns */
-        private static boolean passesAny(List<List<ColumnFilter>> scans, List<Column> known, ColumnBatch found) {
+        /** Whether a scan's filters pass any of these rows, which begin with the known columns. */
+        private static Predicate<EditReading.Scan> testOf(List<Column> known, ColumnBatch found) {
             int count = found.rowCount();
             if (known.isEmpty()) {
-                return count > 0;
+                return _ -> count > 0;
             }
             // A filter goes by field IDs, which a result lacks.
             BatchBuilder copy = new BatchBuilder(known);
             IntStream.range(0, known.size())
                     .forEach(index -> copy.column(index).addRows(found.column(index), 0, count));
             ColumnBatch rows = copy.build();
-            return scans.stream()
-                    .anyMatch(filters -> new RowFilter(known, filters, known, _ -> {})
-                                    .narrow(rows, IntStream.range(0, count).toArray(), count)
-                            > 0);
+            return scan -> new RowFilter(known, scan.filters(), known, _ -> {})
+                            .narrow(rows, IntStream.range(0, count).toArray(), count)
+                    > 0;
         }
 
         /** Whether any statement or batch has changed one of these rows, or written one of their keys. */

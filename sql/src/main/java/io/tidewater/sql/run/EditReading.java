@@ -15,15 +15,36 @@ import org.jspecify.annotations.Nullable;
  * @param table the definition of its table, for which its new rows are laid out
  * @param sources the tables that its new rows come from or go to, as it knew them before it read
  * @param cut at which it read its own table, without start records. Null if it did not, or if the caller chose an earlier one on purpose
- * @param scans for each read of its own table, filters that pass all rows on which that read depends
+ * @param scans its reads of its own table
  * @param held null unless it has counted its rows before its commit, as a transaction does
  */
 record EditReading(
         TableDefinition table,
         List<TableDefinition> sources,
         @Nullable Cut cut,
-        List<List<ColumnFilter>> scans,
+        List<Scan> scans,
         @Nullable Held held) {
+    /**
+     * @param filters they pass all rows on which it depends, and may pass many more
+     * @param recheck asked only once a row that they pass has changed. Without one, that is a conflict
+     */
+    record Scan(List<ColumnFilter> filters, @Nullable Recheck recheck) {
+        static List<Scan> of(List<List<ColumnFilter>> scans, @Nullable Recheck recheck) {
+            return scans.stream().map(filters -> new Scan(filters, recheck)).toList();
+        }
+
+        /** For one of several statements, which may have read rows that the cut of the recheck lacks. */
+        Scan notBefore(Cut read) {
+            Recheck own = recheck;
+            return own == null ? this : new Scan(filters, (cut, query) -> own.findsNoOthersAt(cut.join(read), query));
+        }
+    }
+
+    interface Recheck {
+        /** Whether the read would find no other rows at this later cut, given that those it found are still live. */
+        boolean findsNoOthersAt(Cut cut, RunningQuery query);
+    }
+
     /**
      * The rows that a transaction changes.
      *
@@ -40,10 +61,10 @@ record EditReading(
 
     /** For a statement that reads in its turn, and so need not tell which rows. */
     static EditReading ofAll(TableDefinition table, List<TableDefinition> sources, Cut cut) {
-        return new EditReading(table, sources, cut, List.of(List.of()), null);
+        return new EditReading(table, sources, cut, List.of(new Scan(List.of(), null)), null);
     }
 
-    /** Its {@link #scans} of this table. Call it before the query starts. A view or a search may depend on any row. */
+    /** The filters of its reads of this table. Call it before the query starts. A view or a search may depend on any row. */
     static List<List<ColumnFilter>> scansOf(Selects.Planned planned, long tableId) {
         return planned.plan().reads().stream()
                 .flatMap(read -> Stream.concat(Stream.of(read), Inputs.broadcastOf(read)))

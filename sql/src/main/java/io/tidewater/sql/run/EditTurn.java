@@ -224,6 +224,14 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         return imported != null;
     }
 
+    private Edit.@Nullable Source sourceToKeep() {
+        return query.request().sequence() == null
+                        || query.source().cut().cuts().isEmpty()
+                        || cluster.featureLevel() < Edit.Source.LEVEL
+                ? null
+                : query.source();
+    }
+
     Deletion store(FoundRows rows) {
         return rows.asEdited(storePositions(rows.requirePositions().toBytes()));
     }
@@ -254,7 +262,8 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
                         found.removed().get(),
                         found.files().isEmpty() ? log.added() : addedWith(found.files()),
                         origin,
-                        imported),
+                        imported,
+                        sourceToKeep()),
                 this);
         query.access().requireValid();
         query.beforeSendingChange();

@@ -4,6 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.lake.TableEdits;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.statement.ParsedCommand;
 import java.util.List;
@@ -74,7 +75,7 @@ final class LargeInserts {
                 throw Edits.overtaken();
             }
             query.addTables(reader.tables());
-            query.noteSource(read.cut(), read.behind());
+            query.noteSource(new Edit.Source(read.cut(), read.behind()));
             return edits.streamed(_ -> read.batches(), Inserts.spreadOf(reader), query)
                     .write(table, turn);
         }
@@ -88,7 +89,12 @@ final class LargeInserts {
                     .orElse(null);
             return own == null
                     ? EditReading.ofOthers(table, query.tables())
-                    : new EditReading(table, query.tables(), Deletes.rowsOf(own, read.cut()), read.scans(), null);
+                    : new EditReading(
+                            table,
+                            query.tables(),
+                            Deletes.rowsOf(own, read.cut()),
+                            EditReading.Scan.of(read.scans(), null),
+                            null);
         }
     }
 }

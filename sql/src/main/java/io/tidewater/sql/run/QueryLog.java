@@ -134,8 +134,8 @@ final class QueryLog implements AutoCloseable {
     }
 
     /** It is listed with the whole's text, so cancelling it, even after its end, cancels the whole. */
-    RunningQuery beginPart(RunningQuery whole, QueryRequest request) {
-        return begin(new RunningQuery(whole.id() + "." + lastNumber.incrementAndGet(), request, whole));
+    RunningQuery beginPart(RunningQuery whole, QueryRequest request, Instant now) {
+        return begin(new RunningQuery(whole, whole.id() + "." + lastNumber.incrementAndGet(), request, now));
     }
 
     private RunningQuery begin(RunningQuery query) {

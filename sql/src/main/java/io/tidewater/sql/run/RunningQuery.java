@@ -4,13 +4,12 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
-import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.scan.QueryWait;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -44,11 +43,6 @@ final class RunningQuery {
         FAILED
     }
 
-    /** The cuts that a statement's new rows come from, and the partitions that it read at an older position. */
-    record Source(Token cut, List<Laggard> behind) {
-        static final Source NONE = new Source(Token.of(List.of()), List.of());
-    }
-
     private final String id;
     private final QueryListing listing;
     private final QueryRequest request;
@@ -74,7 +68,7 @@ final class RunningQuery {
     private QueryWait longest = QueryWait.NONE;
     private volatile State state = State.PLANNING;
     private volatile List<TableDefinition> tables = List.of();
-    private volatile Source source = Source.NONE;
+    private volatile Edit.Source source = Edit.Source.NONE;
     private volatile boolean changes;
     private volatile boolean isCancelled;
     private volatile BooleanSupplier isLookup = () -> false;
@@ -95,9 +89,9 @@ final class RunningQuery {
         this(id, request, access, startedAt, startedNanos, new QueryListing());
     }
 
-    /** A part of a statement. It has the whole's clock, which is what {@code now()} gives, and is listed as the whole is. */
-    RunningQuery(String id, QueryRequest request, RunningQuery whole) {
-        this(id, request, whole.access, whole.startedAt, System.nanoTime(), whole.listing);
+    /** A part of a statement. It is listed as the whole is, and {@code now()} gives the moment that it is told. */
+    RunningQuery(RunningQuery whole, String id, QueryRequest request, Instant now) {
+        this(id, request, whole.access, now, System.nanoTime(), whole.listing);
     }
 
     private RunningQuery(
@@ -165,11 +159,12 @@ final class RunningQuery {
         listing.noteSystemTable();
     }
 
-    void noteSource(Token cut, List<Laggard> behind) {
-        source = new Source(cut, behind);
+    /** Its answer will name this. */
+    void noteSource(Edit.Source read) {
+        source = read;
     }
 
-    Source source() {
+    Edit.Source source() {
         return source;
     }
 

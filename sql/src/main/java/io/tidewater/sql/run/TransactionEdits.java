@@ -88,7 +88,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
             List<ColumnBatch> rows,
             Set<Integer> changed,
             boolean isAlone,
-            List<List<ColumnFilter>> scans,
+            List<EditReading.Scan> scans,
             List<TableDefinition> sources) {
         Part sharing(Cut equalBasis) {
             return new Part(equalBasis, count, marked, replaced, rows, changed, isAlone, scans, sources);
@@ -98,7 +98,10 @@ final class TransactionEdits implements SqlService.HeldEdits {
         long heldBytes() {
             return (marked == null ? 0 : ResolveTools.sizeOf(marked))
                     + replaced.toBytes().length
-                    + scans.toString().length();
+                    + scans.stream()
+                            .mapToLong(scan -> scan.filters().toString().length()
+                                    + (scan.recheck() instanceof HeldCondition condition ? condition.sizeBytes() : 0))
+                            .sum();
         }
 
         long rowBytes() {
@@ -210,7 +213,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
             requireNoNewRow(begun.plan().closed(), query);
         }
         FoundRows found = newFound(target).skipping(marked);
-        forEachOld(begun, query, batch -> {
+        long count = forEachOld(begun, query, batch -> {
             requireNone(replaced, batch);
             found.add(batch);
             return found.hasPositions();
@@ -223,24 +226,35 @@ final class TransactionEdits implements SqlService.HeldEdits {
                 List.of(),
                 Set.of(),
                 false,
-                begun.scans().get(),
+                scansOf(begun, count, query),
                 List.of());
     }
 
-    /** Gives the rows that meet the condition while the reader wants more, and notes their keys. */
-    private void forEachOld(Deletes.Begun begun, RunningQuery query, Predicate<ColumnBatch> reader) {
+    private List<EditReading.Scan> scansOf(Deletes.Begun begun, long count, RunningQuery query) {
+        return EditReading.Scan.of(
+                begun.scans().get(),
+                begun.plan().readsOwnTable()
+                        ? null
+                        : HeldCondition.of(services, begun.table(), begun.at(), count, query));
+    }
+
+    /** Gives the rows that meet the condition while the reader wants more, notes their keys, and counts them. */
+    private long forEachOld(Deletes.Begun begun, RunningQuery query, Predicate<ColumnBatch> reader) {
         List<Column> key = DeadRows.keyOf(begun.table());
         KeyBounds keys = markedKeys == null || parts.isEmpty() ? new KeyBounds(key) : markedKeys;
         markedKeys = keys;
         int first = FoundRows.columnsOf(begun.table()).size();
+        long[] count = {0};
         deletes.forEachFound(begun, key, query, rows -> {
             for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
                 keys.add(batch, first);
+                count[0] += batch.rowCount();
                 if (!reader.test(batch)) {
                     return;
                 }
             }
         });
+        return count[0];
     }
 
     private Part update(UpdateSource update, RunningQuery query) {
@@ -279,20 +293,29 @@ final class TransactionEdits implements SqlService.HeldEdits {
                     rows,
                     set,
                     false,
-                    scans,
+                    EditReading.Scan.of(
+                            scans,
+                            readsOwnTableAgain(select, target, query)
+                                    ? null
+                                    : HeldCondition.of(services, target, snapshot.token(), checked.count(), query)),
                     part.tables());
         });
     }
 
-    /** Refuses an UPDATE that would do otherwise if it saw the earlier statements' work. */
-    private void requireUnseen(UpdateSource update, Query select, RunningQuery query) {
-        if (new ParsedSelect(select, SqlDialect.of(query.sql()))
+    /** Any plain view may. */
+    private boolean readsOwnTableAgain(Query select, TableDefinition target, RunningQuery query) {
+        return new ParsedSelect(select, SqlDialect.of(query.sql()))
                         .references().values().stream()
                                 .flatMap(path -> services.names.findKnown(path.getLast()).stream())
                                 .filter(entry -> entry.kind() == ParsedCommand.ObjectKind.PLAIN_VIEW
-                                        || entry.table().id() == target().id())
+                                        || entry.table().id() == target.id())
                                 .count()
-                > 1) {
+                > 1;
+    }
+
+    /** Refuses an UPDATE that would do otherwise if it saw the earlier statements' work. */
+    private void requireUnseen(UpdateSource update, Query select, RunningQuery query) {
+        if (readsOwnTableAgain(select, target(), query)) {
             throw refusal("not read that table or a plain view");
         }
         if (update.mayTest(changed)) {
@@ -335,9 +358,9 @@ final class TransactionEdits implements SqlService.HeldEdits {
         TableDefinition target = replace.table();
         Rewrites.Bound bound = rewrites.bind(replace, query.request().at(), query);
         Deletes.Begun begun = bound.begun();
-        List<List<ColumnFilter>> scans = new ArrayList<>(begun.scans().get());
+        List<EditReading.Scan> scans = new ArrayList<>();
         List<ColumnBatch> rows = rewrites.readNewRows(bound, query, (source, part) -> {
-            scans.addAll(EditReading.scansOf(source.planned(), target.id()));
+            scans.addAll(EditReading.Scan.of(EditReading.scansOf(source.planned(), target.id()), null));
             query.addTables(part.tables());
             return gather(source, batch -> batch);
         });
@@ -345,10 +368,11 @@ final class TransactionEdits implements SqlService.HeldEdits {
         Rewrites.check(checked, begun.plan().closed(), begun.cut());
         PositionSet rivals = checked.rivalsAt(begun.cut());
         FoundRows unreplaced = newFound(target).skipping(new PositionSet.Builder().addAll(rivals));
-        forEachOld(begun, query, batch -> {
+        long count = forEachOld(begun, query, batch -> {
             unreplaced.add(batch);
             return unreplaced.hasPositions();
         });
+        scans.addAll(scansOf(begun, count, query));
         return new Part(
                 Deletes.rowsOf(begun),
                 checked.count(),
@@ -500,8 +524,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
                     query.tables(),
                     parts.getFirst().basis,
                     parts.stream()
-                            .flatMap(part -> part.scans.stream())
-                            .distinct()
+                            .flatMap(part -> part.scans.stream().map(scan -> scan.notBefore(part.basis)))
                             .toList(),
                     new EditReading.Held(
                             gone,

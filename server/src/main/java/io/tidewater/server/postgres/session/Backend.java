@@ -440,9 +440,23 @@ final class Backend {
         });
         noteCut(insertion.cut(), insertion.cut());
         if (insertion.rows().rowCount() > 0) {
-            write(insertion.table(), insertion.rows());
+            TableDefinition table = insertion.table();
+            write(table, insertion.rows());
+            TransactionBlock block = session.block();
+            if (block != null && insertion.cut().cuts().stream().anyMatch(cut -> cut.tableId() == table.id())) {
+                block.held().orElseThrow().as(HeldRows.class).noteCopiedFrom(table);
+            }
         }
         return "INSERT 0 " + insertion.rows().rowCount();
+    }
+
+    boolean hasErasureAfter(TableDefinition then) {
+        return services.cluster()
+                .state()
+                .findLiveTable(then.id())
+                .filter(now ->
+                        now.definition().erasures().latest() > then.erasures().latest())
+                .isPresent();
     }
 
     private String editInTransaction(

@@ -29,6 +29,9 @@ final class HeldRows implements HeldWrite {
     /** The most that {@link #rows} has held, which it still has room for. */
     private long peakBytes;
 
+    /** The table as it was before some of these rows were copied from it. Null if none were. */
+    private @Nullable TableDefinition copied;
+
     HeldRows(TableDefinition table, MemoryReservation memory) {
         this.table = table;
         this.rows = new BatchBuilder(table.schema().columns());
@@ -69,6 +72,10 @@ final class HeldRows implements HeldWrite {
             only = null;
         }
         append(batch);
+    }
+
+    void noteCopiedFrom(TableDefinition own) {
+        copied = copied == null ? own : copied;
     }
 
     private void append(ColumnBatch batch) {
@@ -116,6 +123,11 @@ final class HeldRows implements HeldWrite {
 
     @Override
     public void commit(Backend backend, Level level, CompletableFuture<Void> cancel) {
+        if (copied != null && backend.hasErasureAfter(copied)) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "Rows of %s were erased after this transaction had copied from it; start again"
+                            .formatted(table.name()));
+        }
         backend.commit(table, build(), level, cancel);
     }
 

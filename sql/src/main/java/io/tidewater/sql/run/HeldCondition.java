@@ -1,0 +1,119 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.bulk.ConvertedRows;
+import io.tidewater.sql.plan.ParsedSelect;
+import io.tidewater.sql.statement.ParsedCommand;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The condition of a transaction's statement, which takes each row of its table or not whatever the others are. If it still takes as many, it
+ * takes the same. So it is run again where filters cannot tell, and another edit is a conflict only if it has brought a row into it.
+ *
+ * @param others the cuts of the other tables that it has read
+ * @param count of the rows that it took
+ */
+record HeldCondition(
+        TransactionEdits.Services services,
+        TableDefinition table,
+        String sql,
+        List<@Nullable Object> params,
+        Instant now,
+        List<Cut> others,
+        long count)
+        implements EditReading.Recheck {
+    /** For a statement that reads its table only for its condition. */
+    static HeldCondition of(
+            TransactionEdits.Services services, TableDefinition table, Token read, long count, RunningQuery query) {
+        return new HeldCondition(
+                services,
+                table,
+                query.sql(),
+                query.request().params(),
+                query.startedAt(),
+                read.cuts().stream().filter(cut -> cut.tableId() != table.id()).toList(),
+                count);
+    }
+
+    /** About the heap that it takes. */
+    long sizeBytes() {
+        return sql.length()
+                + params.stream()
+                        .mapToLong(value -> value instanceof byte[] bytes
+                                ? bytes.length
+                                : String.valueOf(value).length())
+                        .sum()
+                + others.stream()
+                        .mapToLong(cut -> (long) Long.BYTES * cut.partitionCount())
+                        .sum();
+    }
+
+    @Override
+    public boolean findsNoOthersAt(Cut cut, RunningQuery query) {
+        List<Token> at =
+                List.of(Token.of(Stream.concat(Stream.of(cut), others.stream()).toList()));
+        QueryRequest request = new QueryRequest(
+                sql,
+                params,
+                List.of(),
+                at,
+                false,
+                query.request().level(),
+                query.deadline().remainingMillis());
+        try {
+            return query.listing().gather(() -> services.deletes().asPartOf(query, request, now, this::countRows))
+                    == count;
+        } catch (TidewaterException e) {
+            if (e.code().isTransient() || query.failure() != null) {
+                throw e;
+            }
+            // It fails on a new row, or its tables have changed.
+            return false;
+        }
+    }
+
+    private long countRows(RunningQuery part) {
+        Deletes deletes = services.deletes();
+        Rewrites rewrites = services.rewrites();
+        return switch (services.parser().apply(sql)) {
+            case ParsedCommand.Update update -> countRows(rewrites.sourceOf(update, table, sql, part.deadline()), part);
+            case ParsedCommand.Replace command -> {
+                Rewrites.Replacing replace = rewrites.partsOf(command, table, sql, part.deadline());
+                Deletes.Begun begun = rewrites.begin(
+                        table,
+                        replace.oldRows(),
+                        replace.parameterCount(),
+                        part.request().at(),
+                        part);
+                yield deletes.survey(begun, part).digest().rows();
+            }
+            case ParsedCommand delete ->
+                deletes.survey(deletes.beginHeld((ParsedCommand.Delete) delete, table, part), part)
+                        .digest()
+                        .rows();
+        };
+    }
+
+    private long countRows(UpdateSource update, RunningQuery part) {
+        List<Column> any = List.of(Column.POSITION);
+        int parameterCount =
+                ParsedSelect.parameterCountOf(update.selecting(table.schema().columns()));
+        ConvertedRows rows = services.inserts()
+                .plan(update.selecting(any), parameterCount, table, any, part)
+                .start();
+        long found = 0;
+        for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+            found += batch.rowCount();
+        }
+        return found;
+    }
+}
