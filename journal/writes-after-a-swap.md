@@ -44,7 +44,7 @@ to a table is checked, and only if the name has a former holder, so other writes
 | Writer | What a former holder must know of it | It goes on by |
 |---|---|---|
 | HTTP, `tidewater sql` | Sequence 0 with the same checksum, or a later sequence at all | `table_id` |
-| The sink | A bookmark of the topic | An offset that an operator sets |
+| The sink | A bookmark of the topic, and the table had rows when the sink came to it | An offset that an operator sets |
 | `load` | The file's producer or markers, and the table has some of its rows. With all of them it is skipped | `--again` |
 | `load s3://` | The file | Other files, or another name |
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,9 @@ final class PartitionSink {
 
     private static final long LOOKUP_MILLIS = 2_000;
 
+    /** How long the name of a table that was written to may mean nothing, as between the two renames of a swap. */
+    private static final long NAMELESS_MILLIS = 60_000;
+
     /** One hold on the producer ID. It has no outbox or questions while there is no table. */
     private record Run(
             PartitionOffsets offsets,
@@ -56,9 +60,13 @@ final class PartitionSink {
     private record Checking(PartitionOffsets offsets, CompletableFuture<Boolean> wasTruncated) {}
 
     /** Statements that the record at this offset needs. */
-    private record Change(long offset, List<String> statements, boolean createsTable) {}
+    private record Change(long offset, List<String> statements, long tableId) {
+        boolean createsTable() {
+            return tableId == Checkpoint.NO_TABLE;
+        }
+    }
 
-    private record Refusal(long offset, String message) {}
+    private record Refusal(long offset, long tableId, String message) {}
 
     private final TopicPartition partition;
     private final String table;
@@ -80,6 +88,7 @@ final class PartitionSink {
     private boolean hasLookedUp;
 
     private long openMillis = Long.MIN_VALUE;
+    private OptionalLong namelessSinceMillis = OptionalLong.empty();
     private @Nullable Change change;
     private @Nullable CompletableFuture<?> changing;
     private @Nullable Refusal refusal;
@@ -145,7 +154,10 @@ final class PartitionSink {
             if (ignoresTombstones && RecordFields.isTombstone(record)) {
                 run.offsets().take(brokers.originalOf(record));
             } else if (run.outbox() == null) {
-                drainFor(new Change(offset, NewColumns.statements(table, null, record, sample(polled), config), true));
+                drainFor(new Change(
+                        offset,
+                        NewColumns.statements(table, null, record, sample(polled), config),
+                        Checkpoint.NO_TABLE));
             } else {
                 run.outbox().add(record, brokers.originalOf(record));
             }
@@ -243,7 +255,8 @@ final class PartitionSink {
         }
         hasLookedUp = true;
         String reason = cause.getMessage();
-        if (refusal != null && refusal.offset() == offset) {
+        long tableId = current.offsets().checkpoint().tableId();
+        if (refusal != null && refusal.offset() == offset && refusal.tableId() == tableId) {
             reason = refusal.message();
         } else if (cause instanceof RowBatch.UnknownFieldException
                 && outbox != null
@@ -251,7 +264,7 @@ final class PartitionSink {
             var schema = outbox.writer().shape().schema();
             try {
                 drainFor(new Change(
-                        offset, NewColumns.statements(table, schema, record, sample(polled), config), false));
+                        offset, NewColumns.statements(table, schema, record, sample(polled), config), tableId));
                 return;
             } catch (DataException e) {
                 reason = e.getMessage();
@@ -346,6 +359,7 @@ final class PartitionSink {
         }
         Opened opened = opening.join();
         if (checking == null) {
+            awaitName(opened, nowMillis);
             checking = check(opened);
         }
         if (checking.wasTruncated().isDone()) {
@@ -387,11 +401,28 @@ final class PartitionSink {
                 && done.isCompletedExceptionally()
                 && done.exceptionNow() instanceof TidewaterException e
                 && e.code() == ErrorCode.INVALID_SQL) {
-            refusal = new Refusal(wanted.offset(), e.problem().message());
+            refusal = new Refusal(wanted.offset(), wanted.tableId(), e.problem().message());
         } else {
             done.join();
         }
         return true;
+    }
+
+    /** Neither failing nor making a table is right while another is about to take the name. */
+    private void awaitName(Opened opened, long nowMillis) {
+        boolean hadTable = opened.committed()
+                .flatMap(Checkpoint::of)
+                .filter(own -> own.tableId() != Checkpoint.NO_TABLE)
+                .isPresent();
+        if (opened.writer().isPresent() || !hadTable) {
+            namelessSinceMillis = OptionalLong.empty();
+            return;
+        }
+        namelessSinceMillis = OptionalLong.of(namelessSinceMillis.orElse(nowMillis));
+        if (nowMillis - namelessSinceMillis.getAsLong() < NAMELESS_MILLIS) {
+            throw new CompletionException(
+                    new TidewaterException(ErrorCode.NOT_FOUND, "No table has the name %s just now".formatted(table)));
+        }
     }
 
     private Checking check(Opened opened) {

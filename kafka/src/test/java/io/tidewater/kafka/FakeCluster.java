@@ -29,6 +29,8 @@ final class FakeCluster implements Destination {
     long tableId = 1;
     Duration retryAfter = Duration.ZERO;
     boolean losesAnswers;
+    boolean isNameless;
+    final List<String> definitions = new ArrayList<>();
 
     private final List<Batch> batches = new ArrayList<>();
     private final Map<String, Writer> holders = new HashMap<>();
@@ -71,6 +73,9 @@ final class FakeCluster implements Destination {
 
     @Override
     public CompletableFuture<Optional<Writer>> open(String table, String producerId) {
+        if (isNameless) {
+            return completedFuture(Optional.empty());
+        }
         FakeWriter writer = new FakeWriter(producerId);
         return writer.request(() -> {
             holders.put(producerId, writer);
@@ -86,11 +91,12 @@ final class FakeCluster implements Destination {
 
     @Override
     public CompletableFuture<Optional<Shape>> describe(String table) {
-        return completedFuture(Optional.of(new Shape(tableId, schema)));
+        return completedFuture(Optional.of(new Shape(tableId, schema)).filter(_ -> !isNameless));
     }
 
     @Override
     public CompletableFuture<?> define(String sql) {
+        definitions.add(sql);
         return CompletableFuture.failedFuture(new TidewaterException(ErrorCode.INVALID_SQL, "Refused: " + sql));
     }
 

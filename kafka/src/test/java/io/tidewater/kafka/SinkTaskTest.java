@@ -105,6 +105,28 @@ class SinkTaskTest extends SinkFixture {
     }
 
     @Test
+    void aTaskWaitsAMinuteForItsTablesNameToComeBack() {
+        for (String creates : List.of("true", "false")) {
+            topic = new FakeTopic();
+            cluster = new FakeCluster();
+            FakeWorker worker = worker(Map.of(SinkConfig.CREATE, creates));
+            settle(worker);
+            cluster.isNameless = true;
+            topic.appendRows(5);
+            settle(worker);
+            cluster.isNameless = false;
+            settle(worker);
+            assertThat(cluster.definitions).isEmpty();
+            assertThat(cluster.ids()).isEqualTo(range(0, 5));
+
+            cluster.isNameless = true;
+            topic.appendRows(5);
+            assertThatThrownBy(() -> range(0, 3).forEach(_ -> settle(worker)))
+                    .hasMessageContaining(creates.equals("true") ? "CREATE TABLE" : "There is no table");
+        }
+    }
+
+    @Test
     void theBookmarkCountsAndNotKafkasOffset() {
         topic.appendRows(10);
         running().revoke();

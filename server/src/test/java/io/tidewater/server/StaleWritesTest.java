@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,15 +186,22 @@ class StaleWritesTest extends PostgresFixture {
     }
 
     @Test
-    void theSinksClaimTellsHowFarAFormerHolderOfTheNameHasItsTopic() throws SQLException {
+    void theSinksClaimTellsHowFarAFormerHolderOfTheNameHasItsTopicUnlessTheTableBeganEmpty() throws SQLException {
         run("CREATE TABLE sunk (n BIGINT) WITH (partitions = 1)");
         cluster.write(0, "sunk", "producer=kafka:t:0&sequence=0&bookmark=ten", "{\"n\":0}")
                 .ok();
-        run("ALTER TABLE sunk RENAME TO sunk_old; CREATE TABLE sunk (n BIGINT) WITH (partitions = 1)");
+        try (TidewaterClient client = cluster.client().build()) {
+            Supplier<String> told = () -> client.table("sunk")
+                    .producer(KafkaMarkers.claim("kafka:t:0"))
+                    .bookmark();
+            run("ALTER TABLE sunk RENAME TO sunk_old");
+            run("CREATE TABLE sunk WITH (partitions = 1) AS SELECT * FROM sunk_old");
+            assertThat(told.get()).isEqualTo("ten");
 
-        try (TidewaterClient client = cluster.client().build();
-                Producer claim = client.table("sunk").producer(KafkaMarkers.claim("kafka:t:0"))) {
-            assertThat(claim.bookmark()).isEqualTo("ten");
+            run("DROP TABLE sunk; CREATE TABLE sunk (n BIGINT) WITH (partitions = 1)");
+            assertThat(told.get()).isEmpty();
+            run("INSERT INTO sunk VALUES (1)");
+            assertThat(told.get()).isEmpty();
         }
     }
 

@@ -64,7 +64,7 @@ public final class NativeEndpoints {
             NodeContext node,
             NodeReports reports,
             Dispatcher<SocketPeers.Caller> dispatcher) {
-        this.kafkaOwners = new KafkaOwners(services.writes(), keys::principals);
+        this.kafkaOwners = new KafkaOwners(services, keys::principals);
         this.pool = node.memory();
         this.waiting = pool.newCrowdBudget(node.bytesFor(MemoryShare.WAITING_CALLS) / 2);
         this.asking = pool.newCrowdBudget(waiting.shareBytes());
