@@ -3,6 +3,7 @@ package io.tidewater.lake;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.lake.catalog.CreationStore;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.Committer;
@@ -14,6 +15,7 @@ import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.CopyNote;
+import io.tidewater.spi.lake.Creation;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.lake.SortedFileWriter;
@@ -33,6 +35,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link EditStore} that the rest of the node sees. */
@@ -152,6 +155,11 @@ record LakeEdits(
     public void forget(CopyNote note) {
         var _ = threads.supply(() ->
                 versions.store().objects().delete(List.of(ObjectKeys.of(note)), Deadline.afterMillis(CHANGE_MILLIS)));
+    }
+
+    @Override
+    public Creation changeCreation(String table, String producer, UnaryOperator<Creation> change, Deadline deadline) {
+        return new CreationStore(versions.store().objects()).change(table, producer, change, deadline);
     }
 
     @Override

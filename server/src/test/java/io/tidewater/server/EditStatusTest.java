@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Token;
+import io.tidewater.spi.log.PartitionLogs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,9 +27,25 @@ class EditStatusTest {
 
     private static InProcessCluster cluster;
 
+    /** Runs once, before a statement's sequence is taken. */
+    private static volatile @Nullable Runnable beforeTaking;
+
     @BeforeAll
     static void start() throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
+        cluster = new InProcessCluster(directory, Map.of(), new Interposer() {
+            @Override
+            public PartitionLogs logsForStages(PartitionLogs real) {
+                return StandIn.overridden(PartitionLogs.class, real, Map.of("takeSequence", (arguments, call) -> {
+                    Runnable first = (boolean) arguments[3] ? null : beforeTaking;
+                    if (first == null) {
+                        return call.get();
+                    }
+                    beforeTaking = null;
+                    return CompletableFuture.runAsync(first, Thread::startVirtualThread)
+                            .thenCompose(_ -> (CompletableFuture<?>) call.get());
+                }));
+            }
+        });
     }
 
     @AfterEach
@@ -46,6 +66,50 @@ class EditStatusTest {
     private static JsonNode status(int node, String table, String producer) {
         return cluster.post(node, "/v1/tables/%s/status".formatted(table), Map.of("producer", producer, "sequence", 0))
                 .ok();
+    }
+
+    private static InProcessCluster.Answer create(String sql, String producer, int generation) {
+        return cluster.post(
+                0, "/v1/sql", Map.of("sql", sql, "producer", producer, "sequence", 0, "generation", generation));
+    }
+
+    @Test
+    void aCreateTableAsThatHasNotBegunIsFenced() {
+        JsonNode status = status(1, "late", "job");
+        assertThat(status.get("state").asText()).isEqualTo("not_written");
+
+        create("CREATE TABLE late AS FROM range(3)", "job", 0).error(409, "FENCED");
+
+        create(
+                        "CREATE TABLE late AS FROM range(3)",
+                        "job",
+                        status.get("generation").asInt())
+                .ok();
+        assertThat(status(2, "late", "job").get("state").asText()).isEqualTo("written");
+    }
+
+    @Test
+    void aCreateTableAsThatIsFillingItsTableIsFenced() {
+        AtomicReference<JsonNode> status = new AtomicReference<>();
+        beforeTaking = () -> status.set(status(1, "filling", "job"));
+
+        create("CREATE TABLE filling AS FROM range(3)", "job", 0).error(409, "FENCED");
+
+        assertThat(status.get().get("state").asText()).isEqualTo("not_written");
+        cluster.post(2, "/v1/sql", Map.of("sql", "FROM filling")).error(404, "NOT_FOUND");
+    }
+
+    @Test
+    void aRetryAfterARenameMakesNoSecondTable() {
+        once("CREATE TABLE fresh AS FROM range(3)", "job");
+        cluster.sql(0, "ALTER TABLE fresh RENAME TO current_one");
+
+        assertThat(create("CREATE TABLE fresh AS FROM range(3)", "job", 0).error(400, "INVALID_REQUEST"))
+                .asString()
+                .contains("renamed");
+        cluster.post(1, "/v1/tables/fresh/status", Map.of("producer", "job", "sequence", 0))
+                .error(404, "NOT_FOUND");
+        once("CREATE TABLE fresh AS FROM range(3)", "next-job");
     }
 
     @Test

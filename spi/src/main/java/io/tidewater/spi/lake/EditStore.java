@@ -10,6 +10,7 @@ import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The tables' edits in the catalog. Any thread may call, and calls block unless they say otherwise. */
@@ -87,6 +88,9 @@ public interface EditStore {
 
     /** It never blocks. A note that stays costs the next ERASE some work. */
     void forget(CopyNote note);
+
+    /** Applies a change in the store, perhaps several times, and gives the result. The producer is as {@code ProducerNames} has it. */
+    Creation changeCreation(String table, String producer, UnaryOperator<Creation> change, Deadline deadline);
 
     /** Like {@link #storePositions}, for a page. */
     StoredObject storePage(long tableId, long version, EditLog page, Deadline deadline);

@@ -60,6 +60,7 @@ final class CreateTableAs {
     private final Ddl ddl;
     private final ParsedCommand.CreateTableAs command;
     private final RunningQuery query;
+    private final CreationAttempt attempt;
     private final long tableId;
     private final SpreadWrite spread = new SpreadWrite(SpreadWrite.ONE_FILE_BYTES);
     private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
@@ -75,6 +76,8 @@ final class CreateTableAs {
         this.ddl = services.ddl();
         this.command = command;
         this.query = query;
+        this.attempt = new CreationAttempt(
+                cluster, services.catalog().edits(), command.table().name(), query);
         this.tableId = ddl.newId();
     }
 
@@ -127,6 +130,7 @@ final class CreateTableAs {
     }
 
     private void create() {
+        attempt.requireOpen();
         Source source = open();
         long nowMillis = services.catalog().nowMillis().orElseGet(System::currentTimeMillis);
         long untilMillis = nowMillis + query.deadline().remainingMillis() + CLEANUP_MILLIS;
@@ -141,6 +145,7 @@ final class CreateTableAs {
             }
             long rows = ddl.edits().fill(staging, writing(source), query);
             ddl.edits().requireNoErasure(query);
+            attempt.enter(staging);
             persist(() -> name(source.table()));
             if (!exists) {
                 ddl.awaitPartitions(source.table, query);
