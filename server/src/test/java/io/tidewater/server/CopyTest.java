@@ -89,6 +89,29 @@ class CopyTest {
         assertThat(failure("COPY landed FROM 's3://files/open/landing/'")).contains("NOT_FOUND", "There is no file");
     }
 
+    /** Each step takes one file here, so the table's first edits have no rows. */
+    @Test
+    void aStepThatMeetsOnlyFilesWithoutRowsRecordsThem() {
+        cluster.createTable(0, "sparse (k BIGINT PRIMARY KEY) WITH (partitions = 1)");
+        cluster.sql(0, "CREATE MATERIALIZED VIEW sparse_count AS SELECT count(*) AS n FROM sparse");
+        byte[] empty = fileOf("FROM range(0) t(k)");
+        List.of("1", "2").forEach(name -> put("sparse/" + name, empty));
+        String load = "COPY sparse FROM 's3://files/open/sparse/' (INCREMENTAL)";
+        assertThat(cluster.sql(0, load).at("/rows/0/2")).hasToString("2");
+        assertThat(rows("SELECT count(*), (FROM sparse_count) FROM sparse")).isEqualTo("[[0,0]]");
+        put("sparse/3", fileOf("FROM range(3) t(k)"));
+        put("sparse/4", empty);
+
+        JsonNode report = cluster.sql(1, load).at("/rows/0");
+
+        assertThat(List.of(report.get(0), report.get(2), report.get(4)))
+                .as("rows, files, and files skipped")
+                .hasToString("[3, 2, 2]");
+        cluster.post(2, "/v1/wait", Map.of("tokens", List.of(report.get(1).asText()), "stage", "view:sparse_count"))
+                .ok();
+        assertThat(rows("SELECT count(*), (FROM sparse_count) FROM sparse")).isEqualTo("[[3,3]]");
+    }
+
     @Test
     void aRetryGetsItsAnswerThoughTheFilesHaveGone() {
         cluster.createTable(0, "once (n BIGINT) WITH (partitions = 1)");

@@ -187,7 +187,8 @@ final class Copies implements AutoCloseable {
                     query::addRows,
                     () -> check(query),
                     query.deadline());
-            if (!step.written().isEmpty()) {
+            // Also without rows, or the next statement would begin at the same files.
+            if (!step.written().isEmpty() || (command.isIncremental() && step.imported().length > 0)) {
                 turn.noteImported(step.imported());
             }
             last.set(step);
