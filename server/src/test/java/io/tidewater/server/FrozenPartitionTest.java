@@ -31,6 +31,7 @@ class FrozenPartitionTest {
         try (InProcessCluster started = new InProcessCluster(directory, Map.of("seal.interval", "1h"), freezer)) {
             cluster = started;
             cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = %d)".formatted(PARTITIONS));
+            cluster.createTable(0, "copied (id BIGINT) WITH (partitions = 1)");
             cluster.sql(0, "CREATE MATERIALIZED VIEW totals AS SELECT id, count(*) AS n FROM t GROUP BY id");
             JsonNode first = cluster.write(0, "t", "producer=stuck&sequence=0&level=durable", "{\"id\":1}")
                     .ok();
@@ -69,6 +70,7 @@ class FrozenPartitionTest {
                             .firstValueAsLong("Tidewater-Behind")
                             .orElse(0))
                     .isPositive();
+            assertEditsNameTheFrozenPartition();
             assertThat(total(Map.of("timeout_ms", 2_000))
                             .error(503, "UNAVAILABLE")
                             .get("message")
@@ -117,6 +119,26 @@ class FrozenPartitionTest {
                     .ok();
             freezer.thaw();
             assertThat(started.sql(2, "FROM t").get("rows")).hasToString("[[1,2]]");
+        }
+    }
+
+    private void assertEditsNameTheFrozenPartition() {
+        int sequence = 0;
+        for (String select : List.of("SELECT count(*) FROM t", "FROM t WHERE id = -1")) {
+            Map<String, Object> insert = Map.of(
+                    "sql",
+                    "INSERT INTO copied " + select,
+                    "stale_ok",
+                    true,
+                    "producer",
+                    "job",
+                    "sequence",
+                    sequence++,
+                    "timeout_ms",
+                    120_000);
+            JsonNode first = cluster.post(0, "/v1/sql", insert).ok();
+            assertThat(first.path("behind").findValuesAsText("partition")).contains(Integer.toString(FROZEN));
+            assertThat(cluster.post(1, "/v1/sql", insert).ok()).as("its retry").isEqualTo(first);
         }
     }
 

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Token;
 import io.tidewater.server.EditOrders.Change;
 import io.tidewater.server.EditOrders.Keys;
 import io.tidewater.server.EditOrders.Kind;
 import io.tidewater.server.EditOrders.Made;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.EditStore;
+import io.tidewater.spi.log.PartitionLogs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -56,6 +60,10 @@ class SerialEditsTest {
     private record Pause(Stop stop, Runnable meanwhile) {}
 
     private static final AtomicReference<@Nullable Pause> PAUSE = new AtomicReference<>();
+
+    /** By table, the positions that leaders give as replicated, as if followers were slow until somebody waits for more. */
+    private static final Map<Long, long[]> REPLICATED = new ConcurrentHashMap<>();
+
     private static final AtomicInteger PRODUCERS = new AtomicInteger();
     private static final AtomicInteger NOTES = new AtomicInteger();
 
@@ -70,6 +78,34 @@ class SerialEditsTest {
         today = LocalDate.now(ZoneOffset.UTC);
         cluster = new InProcessCluster(
                 directory, Map.of("seal.interval", "1h", "retention.grace", "1ms"), new Interposer() {
+                    @Override
+                    public PartitionLogs logsForStages(PartitionLogs real) {
+                        return StandIn.overridden(
+                                PartitionLogs.class,
+                                real,
+                                Map.of(
+                                        "await",
+                                        (arguments, call) -> {
+                                            for (Object awaited : (List<?>) arguments[0]) {
+                                                Token.Mark mark = (Token.Mark) awaited;
+                                                REPLICATED.computeIfPresent(
+                                                        mark.tableId(),
+                                                        (_, held) -> mark.position() > held[0] ? null : held);
+                                            }
+                                            return call.get();
+                                        },
+                                        "provePositions",
+                                        (arguments, _) -> {
+                                            long tableId = (long) arguments[0];
+                                            return real.provePositions(tableId)
+                                                    .thenApply(positions -> positions.length > 0 && positions[0] >= 0
+                                                            ? REPLICATED
+                                                                    .getOrDefault(tableId, positions)
+                                                                    .clone()
+                                                            : positions);
+                                        }));
+                    }
+
                     @Override
                     public Catalog catalogForQueries(Catalog real) {
                         return StandIn.overridden(
@@ -335,6 +371,26 @@ class SerialEditsTest {
     }
 
     @Test
+    void anInsertOutranksTheRowsThatItIsToComeAfter() {
+        createWithRows("corrected", Keys.KEY);
+        Cut before = Token.parse(cluster.sql(0, "FROM corrected").get("cut").asText())
+                .cuts()
+                .getFirst();
+        String insert = "INSERT INTO corrected VALUES (0, 1, DATE '%s', 0, %s, 0, 1)";
+        REPLICATED.put(before.tableId(), new long[] {before.position(0)});
+        try {
+            JsonNode estimate = send(0, Map.of("sql", insert.formatted(today, 5), "level", "accepted"))
+                    .ok();
+            Map<String, Object> correction = new HashMap<>(once(insert.formatted(today, 6)));
+            correction.put("after", List.of(estimate.get("token").asText()));
+            send(0, correction).ok();
+        } finally {
+            REPLICATED.clear();
+        }
+        assertThat(rows("SELECT a FROM corrected WHERE r = 0 AND id = 1")).containsExactly("[6]");
+    }
+
+    @Test
     void withoutAKeyNoCopyOutlivesAnEraseOrAFloor() throws SQLException {
         createWithRows("plain", Keys.NONE);
         around(
@@ -519,7 +575,7 @@ class SerialEditsTest {
         assertThat(first.get("cut")).isEqualTo(cluster.sql(0, "FROM feed").get("cut"));
         assertThat(cluster.sql(0, "CREATE TABLE kept AS FROM feed").get("cut")).isEqualTo(first.get("cut"));
         cluster.sql(0, "INSERT INTO feed VALUES (2)");
-        assertThat(send(1, step).ok().get("token")).isEqualTo(first.get("token"));
+        assertThat(send(1, step).ok()).isEqualTo(first);
 
         step.put("since", List.of(first.get("cut").asText()));
         send(0, step).error(409, "SEQUENCE_REUSED");

@@ -75,7 +75,7 @@ final class EditJudge {
     }
 
     /** @param log the edits that this one is to follow, which are just those of the draft's latest cut */
-    Optional<Conflict> judge(Edits.Draft draft, EditLog log, RunningQuery query) {
+    Optional<Conflict> judge(EditDraft draft, EditLog log, RunningQuery query) {
         EditReading read = draft.read();
         String name = read.table().name();
         Cut then = read.cut();

@@ -219,9 +219,10 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
         imported = storePositions(files);
     }
 
-    /** If so, it makes an edit even without rows. */
-    boolean hasImported() {
-        return imported != null;
+    /** If so, it makes an edit even without rows. A retry must hear that rows may have been missed. */
+    boolean hasMoreToRecord() {
+        Edit.Source source = sourceToKeep();
+        return imported != null || (source != null && !source.behind().isEmpty());
     }
 
     private Edit.@Nullable Source sourceToKeep() {

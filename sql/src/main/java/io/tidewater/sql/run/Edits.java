@@ -13,7 +13,6 @@ import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.ProducerSequence;
 import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.sql.Access;
@@ -78,42 +77,10 @@ final class Edits {
         }
     }
 
-    /**
-     * An attempt before it is judged.
-     *
-     * @param latest a fresh cut of the table, without start records
-     * @param leastTime that of its new rows, in the unit of the time column
-     * @param changesRows if not, it is only a read, which nothing can contradict
-     * @param found finishes it, once it has passed
-     */
-    record Draft(
-            EditReading read,
-            Cut latest,
-            boolean addsRows,
-            long leastTime,
-            boolean changesRows,
-            Supplier<Found> found) {
-        static Draft of(EditReading read, Cut latest, Found found) {
-            long leastTime = found.files.stream()
-                    .mapToLong(added -> added.file().bounds().stream()
-                            .filter(bounds -> bounds.fieldId() == read.table().timeFieldId())
-                            .mapToLong(
-                                    bounds -> bounds.nullCount() == added.file().rowCount()
-                                            ? Long.MAX_VALUE
-                                            : ColumnBounds.number(bounds.lower(), Long.MIN_VALUE))
-                            .findAny()
-                            .orElse(Long.MIN_VALUE))
-                    .min()
-                    .orElse(Long.MAX_VALUE);
-            boolean addsRows = !found.files.isEmpty();
-            return new Draft(read, latest, addsRows, leastTime, addsRows || found.removesRows, () -> found);
-        }
-    }
-
     /** Reads a table for an edit. */
     interface Attempt {
         /** Empty if it must begin again. */
-        Optional<Draft> make(TableDefinition table, EditTurn turn);
+        Optional<EditDraft> make(TableDefinition table, EditTurn turn);
 
         /** Hears that its draft may not commit. Unless this throws, there is another attempt. */
         default void afterConflict(EditJudge.Conflict conflict, EditTurn turn) {
@@ -128,8 +95,6 @@ final class Edits {
     interface RowWriting {
         List<TableEdits.AddedFile> write(TableDefinition table, EditTurn turn);
     }
-
-    private static final int CHECKSUM_OF_CUTS_LEVEL = 8;
 
     private final Cluster cluster;
     private final Supplier<Cuts> cuts;
@@ -165,7 +130,7 @@ final class Edits {
             }
             Deletes.Examined examined = deletes.examine(begun, query);
             Cut basis = Deletes.rowsOf(begun);
-            return Optional.of(Draft.of(
+            return Optional.of(EditDraft.of(
                     EditReading.ofAll(table, List.of(), basis),
                     basis,
                     new Found(
@@ -183,8 +148,9 @@ final class Edits {
         return found == null ? examined.deletion().apply(basis) : turn.store(found);
     }
 
+    /** It has the rows that the statement is to come after, even if they were only accepted. */
     Cut freshCut(long tableId, RunningQuery query) {
-        return query.await(cuts.get().choose(tableId, List.of(), List.of(), false, query.deadline()))
+        return query.await(cuts.get().choose(tableId, query.request().after(), List.of(), false, query.deadline()))
                 .cut();
     }
 
@@ -215,9 +181,9 @@ final class Edits {
             RunningQuery query) {
         Attempt attempt = new Attempt() {
             @Override
-            public Optional<Draft> make(TableDefinition table, EditTurn turn) {
+            public Optional<EditDraft> make(TableDefinition table, EditTurn turn) {
                 EditTurn.Written written = turn.writeOnce(table, rows);
-                if ((!written.files().isEmpty() || turn.hasImported()) && !turn.mayCommit()) {
+                if ((!written.files().isEmpty() || turn.hasMoreToRecord()) && !turn.mayCommit()) {
                     // The edits before it may need its place among the running queries.
                     query.endReading();
                     return Optional.empty();
@@ -230,7 +196,7 @@ final class Edits {
                 Cut basis = read.cut() == null || written.files().isEmpty()
                         ? latest
                         : read.cut().withFloors(latest.floors());
-                return Optional.of(Draft.of(read, latest, Found.adding(basis, written.files(), seen)));
+                return Optional.of(EditDraft.of(read, latest, Found.adding(basis, written.files(), seen)));
             }
 
             @Override
@@ -265,7 +231,7 @@ final class Edits {
                     staging.schema().version(),
                     Floors.NONE);
             Found found = Found.adding(basis, files, Token.of(List.of(basis)));
-            if (files.isEmpty()) {
+            if (files.isEmpty() && !turn.hasMoreToRecord()) {
                 if (origin != null) {
                     cuts.get().editCommits().commitNoRows(staging.id(), origin, query.deadline());
                 }
@@ -480,7 +446,7 @@ final class Edits {
             return earlier;
         }
         deletes.refuseIfStoreIsDown(tableId, query);
-        Draft draft;
+        EditDraft draft;
         try {
             draft = attempt.make(table, turn).orElse(null);
         } catch (TidewaterException e) {
@@ -493,15 +459,15 @@ final class Edits {
                     : e;
         }
         if (draft == null
-                || (draft.changesRows
-                        && (draft.latest.edits() != turn.log().count()
+                || (draft.changesRows()
+                        && (draft.latest().edits() != turn.log().count()
                                 || isRefused(judge.judge(draft, turn.log(), query), attempt, turn)))) {
             return Optional.empty();
         }
-        Found found = draft.found.get();
+        Found found = draft.found().get();
         // Even if no row matches, since one that could still be lost may be what replaced one that does.
         deletes.awaitDurable(found.basis, query);
-        if (found.files.isEmpty() && !found.removesRows && !turn.hasImported()) {
+        if (found.files.isEmpty() && !found.removesRows && !turn.hasMoreToRecord()) {
             return origin == null || takesSequence(tableId, origin, query)
                     ? Optional.of(found.ifNoRows.get())
                     : Optional.empty();
@@ -511,7 +477,7 @@ final class Edits {
             return Optional.empty();
         }
         // The catalog knows of no other table's ERASE, and the waits above may have been long.
-        if (draft.addsRows && isRefused(judge.findErasure(draft.read.sources()), attempt, turn)) {
+        if (draft.addsRows() && isRefused(judge.findErasure(draft.read().sources()), attempt, turn)) {
             return Optional.empty();
         }
         List<Edit> made = new ArrayList<>();
@@ -547,12 +513,19 @@ final class Edits {
         long incarnation = Objects.requireNonNull(query.request().sequence()).incarnation();
         return switch (lookUp(table, origin, incarnation, query)) {
             case EditCommits.Earlier.Nothing _ -> Optional.empty();
-            case EditCommits.Earlier.Committed(Edit edit) -> Optional.of(doneBy(table.id(), edit, query));
+            case EditCommits.Earlier.Committed(Edit edit) -> {
+                // This attempt may have read further than the one that counts.
+                query.noteSource(Edit.Source.NONE);
+                yield Optional.of(doneBy(table.id(), edit, query));
+            }
             case EditCommits.Earlier.NoRows _ -> {
                 // The first answer's cut is not kept. This one has all of it, and must be durable as that was.
                 Cut cut = freshCut(table.id(), query);
                 Token token = deletes.tokenOf(cut, query);
                 deletes.awaitDurable(Deletes.rowsOf(cut, token), query);
+                // It has copied nothing, so whoever goes on from its start misses nothing.
+                List<Token> since = query.request().since();
+                query.noteSource(since.size() == 1 ? new Edit.Source(since.getFirst(), List.of()) : Edit.Source.NONE);
                 yield Optional.of(new Deletes.Done(0, token));
             }
         };
@@ -575,6 +548,7 @@ final class Edits {
     }
 
     private Deletes.Done doneBy(long tableId, Edit edit, RunningQuery query) {
+        Optional.ofNullable(edit.source()).ifPresent(query::noteSource);
         return new Deletes.Done(edit.rows(), cuts.get().editCommits().tokenOf(tableId, edit, query.deadline()));
     }
 
@@ -611,7 +585,7 @@ final class Edits {
         if (given == null) {
             return null;
         }
-        int checksum = cluster.featureLevel() >= CHECKSUM_OF_CUTS_LEVEL
+        int checksum = cluster.featureLevel() >= Edit.Source.LEVEL
                 ? query.request().checksumWithCuts()
                 : query.request().checksum();
         return new Edit.Origin(

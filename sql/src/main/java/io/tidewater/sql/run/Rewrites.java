@@ -159,7 +159,7 @@ final class Rewrites {
                                 : node));
     }
 
-    private Optional<Edits.Draft> update(UpdateSource update, EditTurn turn, RunningQuery query) {
+    private Optional<EditDraft> update(UpdateSource update, EditTurn turn, RunningQuery query) {
         TableDefinition table = update.table();
         List<Column> columns = table.schema().columns();
         return deletes.asPartOf(query, List.of(), part -> {
@@ -181,9 +181,8 @@ final class Rewrites {
         });
     }
 
-    private static Optional<Edits.Draft> draftOf(Edits.Found found, TableDefinition table, RunningQuery query) {
-        return Optional.of(
-                Edits.Draft.of(EditReading.ofAll(table, query.tables(), found.basis()), found.basis(), found));
+    private static Optional<EditDraft> draftOf(Edits.Found found, TableDefinition table, RunningQuery query) {
+        return Optional.of(EditDraft.of(EditReading.ofAll(table, query.tables(), found.basis()), found.basis(), found));
     }
 
     static void check(UpdateSource update, NewRows rows, Cut cut) {
@@ -195,7 +194,7 @@ final class Rewrites {
         }
     }
 
-    private Optional<Edits.Draft> replace(Replacing replace, EditTurn turn, RunningQuery query) {
+    private Optional<EditDraft> replace(Replacing replace, EditTurn turn, RunningQuery query) {
         TableDefinition table = replace.table;
         Bound bound = bind(replace, List.of(), query);
         Deletes.Begun begun = bound.begun;

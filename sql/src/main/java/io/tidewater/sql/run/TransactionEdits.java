@@ -510,7 +510,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
         }
 
         @Override
-        public Optional<Edits.Draft> make(TableDefinition now, EditTurn turn) {
+        public Optional<EditDraft> make(TableDefinition now, EditTurn turn) {
             if (now.id() != target().id()) {
                 throw new Overtaken();
             }
@@ -533,7 +533,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
                                     : Objects.requireNonNull(markedKeys).filters(),
                             replaced.build(),
                             rows));
-            return Optional.of(new Edits.Draft(
+            return Optional.of(new EditDraft(
                     read,
                     latest,
                     rowBytes > 0,
