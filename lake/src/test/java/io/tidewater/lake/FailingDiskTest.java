@@ -7,6 +7,7 @@ import io.tidewater.lake.testing.FakeFiles;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,6 +21,29 @@ class FailingDiskTest {
             }
             cluster.writeDurably(0, 1);
             cluster.assertAllDurable();
+        }
+    }
+
+    @Test
+    void oneBatchWhoseFileIsLargerThanTheDiskIsSealedInParts(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(2), "compaction.enabled", "false")) {
+            cluster.node(0).files().freeBytes = 30_000;
+            cluster.log.write(1, 1, 2, 3);
+            cluster.writeDurably(0, LongStream.range(0, 10_001).toArray());
+            cluster.assertAllDurable();
+            assertThat(cluster.currentFiles()).hasSizeBetween(8, 40);
+        }
+    }
+
+    @Test
+    void aSealIsHalvedDownToOneRow(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1), "compaction.enabled", "false")) {
+            cluster.writeDurably(0, 1);
+            cluster.node(0).files().freeBytes =
+                    cluster.currentFiles().getFirst().sizeBytes();
+            cluster.writeDurably(0, 2, 3, 4, 5, 6);
+            cluster.assertAllDurable();
+            assertThat(cluster.currentFiles()).hasSize(6);
         }
     }
 

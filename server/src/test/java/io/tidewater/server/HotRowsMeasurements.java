@@ -109,7 +109,7 @@ public final class HotRowsMeasurements {
         KeyIndex.Since since = new KeyIndex.Since(TIME, NOW - 3_900 * SECOND);
         KeyIndex index = new KeyIndex();
         print(source + ", key index", steps, step -> {
-            step.forEach(batch -> index.add(KEY, batch, since));
+            step.forEach(batch -> index.add(KEY, batch, since, _ -> true));
             if (index.sizeBytes() > 16 << 20) {
                 index.forget(new long[] {Long.MAX_VALUE});
             }

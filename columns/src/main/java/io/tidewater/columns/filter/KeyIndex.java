@@ -2,12 +2,15 @@ package io.tidewater.columns.filter;
 
 import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,18 @@ public final class KeyIndex {
     /** Reading the times of fewer rows would cost more than indexing them. */
     private static final int MIN_SIFTED_ROWS = 256;
 
+    /** The keys of a span with more text are not copied, so every lookup reads it. */
+    private static final int MAX_SPAN_TEXT_BYTES = 1 << 20;
+
+    /** A lookup whose rows lie in more separate ranges gains little from a list of them. */
+    private static final int MAX_FOUND_RANGES = 1 << 16;
+
+    private static final int FIRST_SPANS = 256;
+    private static final int BYTES_PER_SPAN = 20;
+
+    /** The least by which an index grows when its newest hash table is full. */
+    public static final long SEGMENT_BYTES = (2L << SLOT_BITS) + 4L * (MAX_ENTRIES + 1) + BYTES_PER_SPAN * FIRST_SPANS;
+
     /** The rows whose time is not null, and at least this. */
     public record Since(Column time, long least) {
         /** Whether the filter wants no other rows. */
@@ -41,20 +56,49 @@ public final class KeyIndex {
     /** Some rows of one batch. */
     private record Span(int partition, long after, long through) {}
 
-    /** Leaves out none, some or all of the rows that {@code since} excludes. */
-    public void add(Column key, HotBatch rows, @Nullable Since since) {
+    /**
+     * Leaves out none, some or all of the rows that {@code since} excludes.
+     *
+     * @param reserve is asked for so many more bytes before the index grows by them. If it refuses, the other rows are not added
+     * @return the row before which it stopped
+     */
+    public int add(Column key, HotBatch rows, @Nullable Since since, LongPredicate reserve) {
         for (int from = rows.fromRow(); from < rows.toRow(); from += SPAN_ROWS) {
             HotBatch span = rows.withRows(from, Math.min(rows.toRow(), from + SPAN_ROWS));
+            if (key.type().hasVariableLength() && textBytes(key, span) > MAX_SPAN_TEXT_BYTES) {
+                if (!makeRoom(1, reserve)) {
+                    return from;
+                }
+                segments.getLast().addUnread(span);
+                continue;
+            }
             int count = since != null && span.rowCount() >= MIN_SIFTED_ROWS && startsBefore(span, since)
                     ? loadRecentKeys(key, span, since)
                     : loadKeys(key, span);
             if (count > 0) {
-                if (segments.isEmpty() || segments.getLast().entries + count > MAX_ENTRIES) {
-                    segments.add(new Segment());
+                if (!makeRoom(count, reserve)) {
+                    return from;
                 }
                 segments.getLast().add(span, keys.words, count);
             }
         }
+        return rows.toRow();
+    }
+
+    private boolean makeRoom(int entries, LongPredicate reserve) {
+        if (!segments.isEmpty() && segments.getLast().entries + entries <= MAX_ENTRIES) {
+            long bytes = segments.getLast().growthBytes();
+            return bytes == 0 || reserve.test(bytes);
+        }
+        return reserve.test(SEGMENT_BYTES) && segments.add(new Segment());
+    }
+
+    private static int textBytes(Column key, HotBatch span) {
+        int index = span.batch().indexOf(key.fieldId());
+        ColumnVector texts = index < 0 ? null : span.batch().column(index);
+        return texts == null || !texts.type().hasVariableLength()
+                ? 0
+                : texts.intAt(span.toRow()) - texts.intAt(span.fromRow());
     }
 
     private boolean startsBefore(HotBatch span, Since since) {
@@ -92,11 +136,23 @@ public final class KeyIndex {
         return count;
     }
 
-    /** Ranges that hold every added row whose key the filter names, and few others. */
-    public PositionRanges find(Column key, RowFilter filter) {
+    /** Ranges that hold every added row whose key the filter names, and few others. Null if they would be too many. */
+    public @Nullable PositionRanges find(Column key, RowFilter filter) {
+        long[] hashes = filter.hashesOf(key.fieldId());
         List<Span> found = new ArrayList<>();
-        for (long hash : filter.hashesOf(key.fieldId())) {
-            segments.forEach(segment -> segment.find(mix(hash), found));
+        BitSet spans = new BitSet();
+        for (Segment segment : segments) {
+            spans.clear();
+            spans.or(segment.unread);
+            for (long hash : hashes) {
+                segment.find(mix(hash), spans);
+            }
+            for (int index = spans.nextSetBit(0); index >= 0; index = spans.nextSetBit(index + 1)) {
+                join(segment.spanAt(index), found);
+            }
+            if (found.size() > MAX_FOUND_RANGES) {
+                return null;
+            }
         }
         found.sort(Comparator.comparingInt(Span::partition).thenComparingLong(Span::after));
         PositionRanges.Builder ranges = new PositionRanges.Builder();
@@ -113,13 +169,21 @@ public final class KeyIndex {
         return ranges.build();
     }
 
+    private static void join(Span span, List<Span> found) {
+        boolean follows = !found.isEmpty()
+                && found.getLast().partition() == span.partition()
+                && found.getLast().through() == span.after();
+        found.add(follows ? new Span(span.partition(), found.removeLast().after(), span.through()) : span);
+    }
+
     /** Frees what it can of the rows up to these positions. */
     public void forget(long[] positions) {
         segments.removeIf(segment -> segment.liesWithin(positions));
     }
 
     public long sizeBytes() {
-        return segments.stream().mapToLong(Segment::sizeBytes).sum();
+        return keys.heap.array.length
+                + segments.stream().mapToLong(Segment::sizeBytes).sum();
     }
 
     private static long mix(long key) {
@@ -144,9 +208,23 @@ public final class KeyIndex {
 
         private int entries;
         private int spans;
-        private int[] firstEntries = new int[256];
+        private int[] firstEntries = new int[FIRST_SPANS];
         /** For each span, its partition above its row count, and the position before it. */
-        private long[] places = new long[512];
+        private long[] places = new long[2 * FIRST_SPANS];
+
+        /** The spans that may hold any key. */
+        private final BitSet unread = new BitSet(0);
+
+        long growthBytes() {
+            return spans == firstEntries.length ? (long) BYTES_PER_SPAN * spans : 0;
+        }
+
+        /** It has an entry that no slot leads to. */
+        void addUnread(HotBatch span) {
+            unread.set(spans);
+            add(span, new long[0], 0);
+            entries++;
+        }
 
         void add(HotBatch span, long[] keys, int count) {
             if (spans == firstEntries.length) {
@@ -169,11 +247,11 @@ public final class KeyIndex {
             places[2 * spans++ + 1] = span.firstPosition() + span.fromRow() - 1;
         }
 
-        void find(long hash, List<Span> found) {
+        void find(long hash, BitSet found) {
             for (int entry = heads[slotOf(hash)]; entry != 0; entry = (char) links[entry]) {
                 if (links[entry] >>> 16 == tagOf(hash)) {
                     int span = Arrays.binarySearch(firstEntries, 0, spans, entry);
-                    found.add(spanAt(span >= 0 ? span : ~span - 1));
+                    found.set(span >= 0 ? span : ~span - 1);
                 }
             }
         }
@@ -189,7 +267,7 @@ public final class KeyIndex {
         }
 
         long sizeBytes() {
-            return 2L * heads.length + 4L * links.length + 20L * firstEntries.length;
+            return SEGMENT_BYTES + (long) BYTES_PER_SPAN * (firstEntries.length - FIRST_SPANS);
         }
 
         private Span spanAt(int index) {

@@ -71,7 +71,7 @@ final class DaySeal {
     /** Returns the tiles that do not suit. They wait, so that the writer's arrays are gone before others are made. */
     private List<List<HotBatch>> writeRecords(OutputFiles outputs) throws IOException {
         List<List<HotBatch>> unsuited = new ArrayList<>();
-        try (RecordWriter writer = new RecordWriter(columns(), days)) {
+        try (RecordWriter writer = new RecordWriter(columns(), days, maxBytes / 2)) {
             for (List<HotBatch> tile : tiles.cut(days.size(), maxBytes)) {
                 write(tile, writer, outputs, unsuited);
             }
@@ -83,9 +83,9 @@ final class DaySeal {
             throws IOException {
         RecordLayout layout = RecordLayout.of(columns(), tile);
         int rows = tile.stream().mapToInt(HotBatch::rowCount).sum();
-        long heapBytes = layout == null ? Long.MAX_VALUE : RecordWriter.heapBytes(layout, rows);
+        long heapBytes = layout == null ? Long.MAX_VALUE : writer.heapBytes(layout, rows);
         if (layout != null && heapBytes <= maxBytes) {
-            try (MemoryPool.Reservation _ = pool.forSeal(heapBytes)) {
+            try (MemoryPool.Reservation _ = pool.forSeal(heapBytes + outputs.heapBytes())) {
                 writer.write(layout, tile, outputs);
             }
         } else if (layout != null && tile.size() > 1) {

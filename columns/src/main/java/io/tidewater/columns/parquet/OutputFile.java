@@ -56,6 +56,9 @@ final class OutputFile {
     /** A file is full at this share of that, so a merge of this many that are not makes at most one more. */
     private static final int FULL_DIVISOR = 4;
 
+    /** About what the description of a chunk takes on the heap until its file ends. */
+    static final int CHUNK_BYTES = 512;
+
     private static final int MIN_PAGE_SPANS = 4;
     private static final int WRITE_BYTES = 64 << 10;
 
@@ -94,6 +97,11 @@ final class OutputFile {
     FileKeys keys() {
         keys = keys == null ? new FileKeys() : keys;
         return keys;
+    }
+
+    /** What it keeps for its footer. */
+    long heapBytes() {
+        return (long) CHUNK_BYTES * groups.size() * columns.size() + indexes.array.length;
     }
 
     boolean hasRoom() {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,12 +20,16 @@ final class OutputFiles implements AutoCloseable {
     /** Whatever its size. */
     static final long ONE_FILE = Long.MAX_VALUE;
 
+    /** Whatever its size, as long as its footer has room. */
+    static final long ANY_SIZE = ONE_FILE - 1;
+
     /** A backfill's row groups can be small, and each sync makes the disk flush its cache. */
     private static final long SYNC_STEP_BYTES = 2 << 20;
 
     private final FileColumns columns;
     private final Supplier<Path> newPath;
     private final long targetBytes;
+    private final long maxHeapBytes;
     private final @Nullable BulkPacer pacer;
     private final Map<Long, OutputFile> openByDay = new TreeMap<>();
     private final List<Written> written = new ArrayList<>();
@@ -32,6 +37,17 @@ final class OutputFiles implements AutoCloseable {
 
     /** @param pacer if given, each row group waits for its turn, and files go to the disk as they grow */
     OutputFiles(FileColumns columns, Supplier<Path> newPath, long targetBytes, @Nullable BulkPacer pacer) {
+        this(columns, newPath, targetBytes, Long.MAX_VALUE, pacer);
+    }
+
+    /** @param maxHeapBytes files end early so that the footers of those that are open stay within this */
+    OutputFiles(
+            FileColumns columns,
+            Supplier<Path> newPath,
+            long targetBytes,
+            long maxHeapBytes,
+            @Nullable BulkPacer pacer) {
+        this.maxHeapBytes = maxHeapBytes;
         this.columns = columns;
         this.newPath = newPath;
         this.targetBytes = targetBytes;
@@ -73,6 +89,19 @@ final class OutputFiles implements AutoCloseable {
         if (mayEndFile && targetBytes != ONE_FILE && (file.sizeBytes() >= targetBytes || !file.hasRoom())) {
             finish(group.day());
         }
+        while (heapBytes() > maxHeapBytes) {
+            // More row groups of the same day are likely to follow, so its file ends last.
+            finish(openByDay.entrySet().stream()
+                    .filter(open -> open.getKey() != group.day())
+                    .max(Comparator.comparingLong(open -> open.getValue().heapBytes()))
+                    .map(Map.Entry::getKey)
+                    .orElse(group.day()));
+        }
+    }
+
+    /** What the open files keep for their footers. */
+    long heapBytes() {
+        return openByDay.values().stream().mapToLong(OutputFile::heapBytes).sum();
     }
 
     /** The files then belong to the caller. */

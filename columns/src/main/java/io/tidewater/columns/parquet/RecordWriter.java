@@ -24,6 +24,7 @@ final class RecordWriter implements AutoCloseable {
 
     private final FileColumns columns;
     private final Days days;
+    private final long maxGroupBytes;
     private final Records records = new Records();
     private final RowSorter sorter = new RowSorter();
     private final ColumnValues keys = new ColumnValues(false);
@@ -36,21 +37,27 @@ final class RecordWriter implements AutoCloseable {
     /** Where the day that is being written starts among the records. The order counts from there. */
     private int dayStart;
 
-    RecordWriter(FileColumns columns, Days days) {
+    /** @param maxGroupBytes the most heap for one row group. Wide rows would otherwise leave room only for tiles of a few */
+    RecordWriter(FileColumns columns, Days days, long maxGroupBytes) {
+        this.maxGroupBytes = maxGroupBytes;
         this.columns = columns;
         this.days = days;
     }
 
     /** The most heap that a tile takes: its records, the sort's arrays, and one row group in order and encoded. */
-    static long heapBytes(RecordLayout layout, int rowCount) {
+    long heapBytes(RecordLayout layout, int rowCount) {
         long groupRows = groupsOf(layout).groups(0, 0, rowCount).getFirst().rowCount();
         return (long) rowCount * (Long.BYTES * layout.wordCount() + SORT_ROW_BYTES) * 17 / 16
-                + groupRows * (layout.widenedBytes() + 2 * Long.BYTES);
+                + groupRows * groupRowBytes(layout);
     }
 
     /** Numbers mostly encode to under half of their width. */
-    private static RowGroupLayout groupsOf(RecordLayout layout) {
-        return new RowGroupLayout(layout.widenedBytes() / 2, null);
+    private RowGroupLayout groupsOf(RecordLayout layout) {
+        return new RowGroupLayout(layout.widenedBytes() / 2, null, null, maxGroupBytes / groupRowBytes(layout));
+    }
+
+    private static long groupRowBytes(RecordLayout layout) {
+        return layout.widenedBytes() + 2 * Long.BYTES;
     }
 
     /** @param tile in order of partition and position, which rows with the same key keep */

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowBytes a row's average, without its long values
  * @param longBytes gives those of the row at a place in the sorted order. Null if no row has any
+ * @param rowLimit a row group has no more, even if they are small
  */
 record RowGroupLayout(
         long rowBytes,
         @Nullable IntUnaryOperator longBytes,
-        @Nullable TimeTiles tiles) {
+        @Nullable TimeTiles tiles,
+        long rowLimit) {
     private static final int GROUP_ROWS = 1 << 18;
     private static final long GROUP_BYTES = 32 << 20;
     private static final long PAGE_BYTES = 1 << 20;
@@ -25,6 +27,14 @@ record RowGroupLayout(
 
     RowGroupLayout(long rowBytes, @Nullable IntUnaryOperator longBytes) {
         this(rowBytes, longBytes, null);
+    }
+
+    RowGroupLayout(long rowBytes, @Nullable IntUnaryOperator longBytes, @Nullable TimeTiles tiles) {
+        this(rowBytes, longBytes, tiles, GROUP_ROWS);
+    }
+
+    private int maxGroupRows() {
+        return Math.clamp(Math.min(rowLimit, GROUP_BYTES / rowBytes), 1, GROUP_ROWS);
     }
 
     /** A row group for the file of a day. It has a page between each two breaks, which are places in the sorted order. */
@@ -44,7 +54,7 @@ record RowGroupLayout(
 
     List<Group> groups(long day, int from, int to) {
         int rows = to - from;
-        int groupRows = Math.ceilDiv(rows, Math.ceilDiv(rows, Math.clamp(GROUP_BYTES / rowBytes, 1, GROUP_ROWS)));
+        int groupRows = Math.ceilDiv(rows, Math.ceilDiv(rows, maxGroupRows()));
         int pageRows = Math.clamp(PAGE_BYTES / rowBytes, MIN_PAGE_ROWS, PageValues.MAX_ROWS) & -MIN_PAGE_ROWS;
         int[] starts = breaks(from, to, groupRows, GROUP_BYTES);
         List<Group> groups = new ArrayList<>();

@@ -51,8 +51,10 @@ public final class TableFiles implements ParquetFiles {
     private static final long LARGE_SEAL_BYTES = 16 << 20;
     private static final long MAX_SLICE_BYTES = 192 << 20;
 
-    /** An open file keeps about a quarter of this for each chunk that it has written. */
-    private static final int SLICE_BYTES_PER_OPEN_CHUNK = 2_048;
+    private static final int SLICE_BYTES_PER_OPEN_CHUNK = 4 * OutputFile.CHUNK_BYTES;
+
+    /** Two row groups of the widest table. */
+    private static final long MIN_FOOTER_BYTES = 2 << 20;
 
     /**
      * What a larger merge writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
@@ -117,8 +119,10 @@ public final class TableFiles implements ParquetFiles {
         }
         DaySeal seal = new DaySeal(table, rows.batches(), pool, sealSliceBytes(), recentMicros());
         Plan plan = new Plan(seal.columns(), Floors.NONE, seal.partitioner(), sliceBytes);
-        try (OutputFiles files = new OutputFiles(seal.columns(), newPath, OutputFiles.ONE_FILE, null)) {
-            seal.writeTo(files, slices -> write(plan, slices, files, pool::forSeal, sealSpaces, null));
+        try (OutputFiles files =
+                new OutputFiles(seal.columns(), newPath, OutputFiles.ANY_SIZE, sealFooterBytes(), null)) {
+            LongFunction<MemoryPool.Reservation> reserve = bytes -> pool.forSeal(bytes + files.heapBytes());
+            seal.writeTo(files, slices -> write(plan, slices, files, reserve, sealSpaces, null));
             return files.finish();
         } catch (IOException e) {
             throw cannotSeal(table, e);
@@ -128,6 +132,11 @@ public final class TableFiles implements ParquetFiles {
     /** Two long seals then leave room in the pool for hurried ones, and for views. */
     private long sealSliceBytes() {
         return sliceBytes * 3 / 4;
+    }
+
+    /** The rest of a step, for the footers of a seal's open files. */
+    private long sealFooterBytes() {
+        return Math.max(sliceBytes - sealSliceBytes(), MIN_FOOTER_BYTES);
     }
 
     /** A backfill gets row groups of its own, which queries of recent time can then skip. */
@@ -311,7 +320,7 @@ public final class TableFiles implements ParquetFiles {
 
         private List<Written> pass(Plan plan, List<Slice> slices, boolean isLast) throws IOException {
             BulkPacer paced = slices.stream().mapToLong(Slice::encodedBytes).sum() > MAX_UNSYNCED_BYTES ? pacer : null;
-            long fileBytes = Math.min(isLast ? targetBytes : Long.MAX_VALUE, OutputFiles.ONE_FILE - 1);
+            long fileBytes = Math.min(isLast ? targetBytes : Long.MAX_VALUE, OutputFiles.ANY_SIZE);
             try (OutputFiles outputs = new OutputFiles(plan.columns(), newPath, fileBytes, paced)) {
                 write(plan.without(erased), slices, outputs, pool::forBackground, mergeSpaces, paced);
                 List<Written> written = outputs.finish();

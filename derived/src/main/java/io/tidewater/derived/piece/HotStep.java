@@ -1,6 +1,5 @@
 package io.tidewater.derived.piece;
 
-import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
@@ -30,11 +29,6 @@ public record HotStep(List<HotBatch> batches, PositionRanges ranges, long sizeBy
             return new HotStep(step.batches(), rows.covered(), step.sizeBytes());
         }
         HotBatch last = step.batches().getLast();
-        PositionRanges upToLast =
-                PositionRanges.of(last.partition(), Position.NONE, last.firstPosition() + last.toRow() - 1);
-        PositionRanges ranges = rows.covered()
-                .onlyPartitions(partition -> partition < last.partition())
-                .plus(rows.covered().intersect(upToLast));
-        return new HotStep(step.batches(), ranges, step.sizeBytes());
+        return new HotStep(step.batches(), rows.coveredBefore(last, last.toRow()), step.sizeBytes());
     }
 }

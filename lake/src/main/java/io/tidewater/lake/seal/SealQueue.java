@@ -1,9 +1,11 @@
 package io.tidewater.lake.seal;
 
+import io.tidewater.core.batch.BatchPacker;
 import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.node.Halving;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -90,6 +92,7 @@ public final class SealQueue {
     private final LakeSettings settings;
     private final Deque<Seal> seals = new ArrayDeque<>();
     private final BitSet lostPartitions = new BitSet();
+    private final Halving takeBytes;
     private long lastId;
     private long round;
     private boolean urgent;
@@ -112,14 +115,13 @@ public final class SealQueue {
     private long lastTakeMillis;
     private long pausedUntilMillis;
     private long dueMillis;
-    private long takeBytes;
     private double logBytesPerFileByte = 1;
 
     public SealQueue(LakeSettings settings, long nowMillis) {
         this.settings = settings;
         this.lastTakeMillis = nowMillis - PROBE_MILLIS;
         this.pausedUntilMillis = nowMillis;
-        this.takeBytes = settings.sealMaxBytes();
+        this.takeBytes = new Halving(MIN_TAKE_BYTES, settings.sealMaxBytes());
     }
 
     /**
@@ -127,22 +129,22 @@ public final class SealQueue {
      * a smaller file, and only seals empty the log.
      */
     public long takeBytes() {
-        return takeBytes;
+        return takeBytes.size();
     }
 
     /** The same if its file should be of about this size at most, since rows become durable only a file at a time. */
     long takeBytes(long fileBytes) {
-        return Math.min(takeBytes, (long) (fileBytes * logBytesPerFileByte));
+        return Math.min(takeBytes.size(), (long) (fileBytes * logBytesPerFileByte));
     }
 
-    /** So many bytes of the log have made files of this size. */
+    /** So many bytes of the log have made files of this size, which can be more if the batches were packed. */
     void encoded(long logBytes, long fileBytes) {
         if (logBytes >= MIN_TAKE_BYTES && fileBytes > 0) {
-            logBytesPerFileByte = Math.max(1, (double) logBytes / fileBytes);
+            logBytesPerFileByte = Math.max(1.0 / BatchPacker.MAX_RATIO, (double) logBytes / fileBytes);
         }
     }
 
-    /** Whether smaller seals would follow if this one failed. A batch is never cut. */
+    /** Whether smaller seals would follow if this one failed. A batch is never cut, so otherwise it needs {@link SealParts}. */
     static boolean isDivisible(long bytes, long largestBatchBytes) {
         return bytes > 2 * Math.max(MIN_TAKE_BYTES, largestBatchBytes);
     }
@@ -313,7 +315,7 @@ public final class SealQueue {
 
     public void uploaded(long sealId, TableUpdate.Append append) {
         find(sealId).ifPresent(seal -> seal.uploaded = append);
-        takeBytes = Math.min(settings.sealMaxBytes(), 2 * takeBytes);
+        takeBytes.relax();
     }
 
     /** True every few seconds while a file is overdue. */
@@ -331,7 +333,7 @@ public final class SealQueue {
     public void failed(long sealId, long nowMillis) {
         Seal failed = find(sealId).orElse(null);
         if (failed != null) {
-            takeBytes = Math.min(takeBytes, Math.max(MIN_TAKE_BYTES, Math.min(takeBytes, failed.bytes) / 2));
+            takeBytes.halve(failed.bytes);
             loseFrom(sealId);
             pausedUntilMillis = nowMillis + PROBE_MILLIS;
         }

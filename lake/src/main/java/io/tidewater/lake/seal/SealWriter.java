@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.commit.Uploader;
+import io.tidewater.lake.format.FileEntry;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
@@ -15,16 +16,20 @@ import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Threads;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -124,21 +129,78 @@ public final class SealWriter implements AutoCloseable {
         }
     }
 
+    /** A seal's files: those that wait on the disk, and those that had to go to the store to make room for the next. */
+    record Encoded(List<ParquetFiles.Written> local, List<FileEntry> stored) {}
+
     /**
-     * Writes the rows to local files, if there are any. Then it closes them and the
-     * permit, whatever the outcome.
+     * Writes the rows to files, if there are any. Then it closes them and the permit, whatever the outcome.
+     *
+     * @param store uploads files and deletes them. It is called on one of {@code threads}, and only for a seal in parts
      */
-    CompletableFuture<List<ParquetFiles.Written>> encode(TableDefinition table, HotRows hot, @Nullable Permit permit) {
-        long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
-        Supplier<List<ParquetFiles.Written>> seal = () -> parquet.sealByDay(table, hot);
-        CompletableFuture<List<ParquetFiles.Written>> encoded = rowCount == 0
-                ? CompletableFuture.completedFuture(List.of())
-                : Objects.requireNonNull(permit).lane.encoders().supply(() -> counted(withRoom(seal), rowCount));
+    CompletableFuture<Encoded> encode(
+            Owner owner,
+            TableDefinition table,
+            HotRows hot,
+            @Nullable Permit permit,
+            Function<List<ParquetFiles.Written>, List<FileEntry>> store,
+            Threads threads) {
+        Function<HotRows, CompletableFuture<List<ParquetFiles.Written>>> seal = some -> Objects.requireNonNull(permit)
+                .lane
+                .encoders()
+                .supply(() -> counted(withRoom(() -> parquet.sealByDay(table, some)), rowCountOf(some)));
+        CompletableFuture<Encoded> encoded = rowCountOf(hot) == 0
+                ? CompletableFuture.completedFuture(new Encoded(List.of(), List.of()))
+                : seal.apply(hot)
+                        .thenApply(written -> new Encoded(written, List.of()))
+                        .exceptionallyCompose(failure -> owner.isDivisible() || !mayLackRoom(failure)
+                                ? CompletableFuture.failedFuture(failure)
+                                : threads.supply(() -> inParts(owner, hot, failure, seal, store)));
         return encoded.whenComplete((_, _) -> {
             try (permit) {
                 hot.close();
             }
         });
+    }
+
+    /** A packed batch can make a file many times its size, for which the log has kept no room. */
+    private static Encoded inParts(
+            Owner owner,
+            HotRows hot,
+            Throwable firstFailure,
+            Function<HotRows, CompletableFuture<List<ParquetFiles.Written>>> seal,
+            Function<List<ParquetFiles.Written>, List<FileEntry>> store) {
+        SealParts parts = new SealParts(hot.batches());
+        halve(owner, parts, firstFailure);
+        List<FileEntry> stored = new ArrayList<>();
+        while (!parts.isDone()) {
+            List<ParquetFiles.Written> written;
+            try {
+                written = seal.apply(parts.next()).join();
+            } catch (CompletionException e) {
+                halve(owner, parts, e);
+                continue;
+            }
+            stored.addAll(store.apply(written));
+            parts.stored();
+        }
+        return new Encoded(List.of(), stored);
+    }
+
+    private static void halve(Owner owner, SealParts parts, Throwable failure) {
+        if (!mayLackRoom(failure) || !owner.wanted().getAsBoolean() || !parts.halve()) {
+            throw failure instanceof CompletionException same ? same : new CompletionException(failure);
+        }
+        owner.failureTracker().failed(failure);
+    }
+
+    /** A broken invariant would fail in some part too, after the earlier ones had been uploaded in vain. */
+    private static boolean mayLackRoom(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof UncheckedIOException || cause instanceof TidewaterException;
+    }
+
+    private static long rowCountOf(HotRows hot) {
+        return hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
     }
 
     /** The cache may have taken the room that the log left for this. A later try could find it taken again. */

@@ -463,23 +463,31 @@ public final class TableSealer implements AutoCloseable {
                 SealQueue.isDivisible(batchBytes.getSum(), batchBytes.getMax()),
                 () -> !closed && chain.bases.containsKey(sealId),
                 uploading);
-        CompletableFuture<List<ParquetFiles.Written>> encoded =
-                services.writer().encode(table, unsealed.rows(), chain.permit);
+        CompletableFuture<SealWriter.Encoded> encoded = services.writer()
+                .encode(
+                        owner,
+                        table,
+                        unsealed.rows(),
+                        chain.permit,
+                        part -> store(owner, part, _ -> {}),
+                        services.threads());
         chain.permit = null;
         List<PartitionState> deltas = unsealed.deltas();
         List<TableUpdate.Span> spans = TableUpdate.Span.of(deltas);
         encoded.thenCombineAsync(
                         services.threads().supply(() -> StateCodec.encode(deltas)),
-                        (written, state) -> {
-                            long fileBytes = written.stream()
-                                    .mapToLong(ParquetFiles.Written::sizeBytes)
-                                    .sum();
+                        (files, state) -> {
+                            List<ParquetFiles.Written> written = files.local();
+                            if (written.isEmpty()) {
+                                return new TableUpdate.Append(spans, state, files.stored());
+                            }
+                            long fileBytes = sizeBytes(written);
                             inbox.add(() -> queue.encoded(batchBytes.getSum(), fileBytes));
                             Consumer<FileEntry> onStart = chain.isHurried && written.size() == 1
                                     ? file -> post(() -> announce(
                                             queue, sealId, new TableUpdate.Append(spans, state, List.of(file))))
                                     : _ -> {};
-                            return new TableUpdate.Append(spans, state, store(owner, written, fileBytes, onStart));
+                            return new TableUpdate.Append(spans, state, store(owner, written, onStart));
                         },
                         services.threads())
                 .whenComplete((append, failure) -> {
@@ -496,8 +504,13 @@ public final class TableSealer implements AutoCloseable {
                 });
     }
 
+    private static long sizeBytes(List<ParquetFiles.Written> written) {
+        return written.stream().mapToLong(ParquetFiles.Written::sizeBytes).sum();
+    }
+
     private List<FileEntry> store(
-            SealWriter.Owner owner, List<ParquetFiles.Written> written, long sealBytes, Consumer<FileEntry> onStart) {
+            SealWriter.Owner owner, List<ParquetFiles.Written> written, Consumer<FileEntry> onStart) {
+        long sealBytes = sizeBytes(written);
         try {
             return Threads.inParallel(written, file -> store(owner, file, sealBytes, onStart));
         } catch (RuntimeException e) {

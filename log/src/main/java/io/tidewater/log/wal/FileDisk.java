@@ -144,7 +144,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         return roomBytes;
     }
 
-    /** Only a seal frees the log, and it needs a file on this disk that may be as large as the largest record. */
+    /** Only a seal frees the log, and it needs room on this disk. One whose files are larger than this goes to the store in parts. */
     private long sealBytes() {
         return files.stream().mapToLong(file -> file.bytes.byteSize()).max().orElse(0);
     }

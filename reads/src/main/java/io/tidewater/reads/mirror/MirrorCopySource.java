@@ -1,6 +1,7 @@
 package io.tidewater.reads.mirror;
 
 import io.tidewater.columns.vector.Bytes;
+import io.tidewater.reads.rows.PartReader;
 import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayDeque;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets other nodes copy a mirror while it keeps changing. In each step a copy gets some more parts of the rows, and the
- * entries that have meanwhile been added to the parts that it already has. It does no I/O and reads no clock, and one
+ * entries that have meanwhile been added to the parts that it already has. A large part takes several steps. It does no I/O and reads no clock, and one
  * thread owns it.
  */
 final class MirrorCopySource {
@@ -23,6 +24,9 @@ final class MirrorCopySource {
     static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int STEP_BYTES = 512 << 10;
+
+    /** A step that reaches this ends within its part. */
+    private static final int MAX_STEP_BYTES = 2 * STEP_BYTES;
 
     /** A copy that is further behind than this or memory allows, or has not asked for longer, starts again. */
     private static final long MAX_KEPT_BYTES = 16 << 20;
@@ -32,7 +36,10 @@ final class MirrorCopySource {
     /** More would all be slow. A copy that is soon done can be copied in its turn. */
     private static final int MAX_COPIES = 2;
 
-    /** How far a copy has got: so many of one mirror's entries, and so many parts of its rows. */
+    /**
+     * How far a copy has got: so many of one mirror's entries, and so many whole parts of its rows. Within a part, a negative number
+     * stands in for the mirror's. It is good for one step, so that a repeated question cannot skip rows. Only the donor reads it.
+     */
     record Place(long mirrorId, long count, int parts) {
         static final Place START = new Place(0, 0, 0);
     }
@@ -45,12 +52,21 @@ final class MirrorCopySource {
         }
     }
 
+    /** @param rest of the part within which its last step ended */
+    private record Copy(
+            long askedNanos, Place place, @Nullable PartReader rest) {
+        long heldBytes() {
+            return rest == null ? 0 : rest.heldBytes();
+        }
+    }
+
     private final long mirrorId;
     private final SpareMemory.Loan memory;
     private final Deque<byte[]> kept = new ArrayDeque<>();
-    private final Map<String, Long> askedNanosByNode = new HashMap<>();
+    private final Map<String, Copy> copiesByNode = new HashMap<>();
     private long keptBytes;
     private long count;
+    private long cutSteps;
 
     private long stepNanos;
     private int stepBytes;
@@ -61,15 +77,15 @@ final class MirrorCopySource {
     }
 
     void tick(long nowNanos) {
-        askedNanosByNode.values().removeIf(askedNanos -> nowNanos - askedNanos > KEEP_NANOS);
-        if (askedNanosByNode.isEmpty()) {
+        copiesByNode.values().removeIf(copy -> nowNanos - copy.askedNanos() > KEEP_NANOS);
+        if (copiesByNode.isEmpty()) {
             forget();
         }
     }
 
     void add(byte[] entries) {
         count++;
-        if (askedNanosByNode.isEmpty()) {
+        if (copiesByNode.isEmpty()) {
             // What is kept must be the latest entries, with none left out.
             forget();
             return;
@@ -77,9 +93,14 @@ final class MirrorCopySource {
         kept.add(entries);
         // An array's own size counts, or tiny ones would be too many.
         keptBytes += entries.length + 32;
-        while (keptBytes > MAX_KEPT_BYTES || !memory.tryResize(keptBytes)) {
+        while (!kept.isEmpty() && (keptBytes > MAX_KEPT_BYTES || !memory.tryResize(heldBytes()))) {
             keptBytes -= kept.remove().length + 32;
         }
+    }
+
+    private long heldBytes() {
+        return keptBytes
+                + copiesByNode.values().stream().mapToLong(Copy::heldBytes).sum();
     }
 
     void close() {
@@ -92,19 +113,21 @@ final class MirrorCopySource {
         memory.tryResize(0);
     }
 
-    /** Null if too many others are copying, or the place is another mirror's or too far back. */
+    /** Null if too many others are copying, the place is another mirror's or too far back, or there is no memory to stop within a part. */
     @Nullable
     Update after(String node, Place place, RowsByKey original, long nowNanos) {
-        askedNanosByNode.remove(node);
-        if (askedNanosByNode.size() >= MAX_COPIES) {
+        Copy before = copiesByNode.remove(node);
+        PartReader rest = before != null && before.place().equals(place) ? before.rest() : null;
+        if (copiesByNode.size() >= MAX_COPIES) {
             return null;
         }
-        if (askedNanosByNode.isEmpty() || nowNanos - stepNanos >= STEP_NANOS) {
+        if (copiesByNode.isEmpty() || nowNanos - stepNanos >= STEP_NANOS) {
             stepNanos = nowNanos;
             stepBytes = 0;
         }
-        long lacking = place.parts() == 0 ? 0 : count - place.count();
-        if (place.parts() > 0 && (place.mirrorId() != mirrorId || lacking > kept.size())) {
+        boolean hasRows = place.parts() > 0 || place.mirrorId() < 0;
+        long lacking = hasRows ? count - place.count() : 0;
+        if (hasRows && ((rest == null && place.mirrorId() != mirrorId) || lacking > kept.size())) {
             return null;
         }
         byte[][] entries = new byte[(int) lacking][];
@@ -112,16 +135,27 @@ final class MirrorCopySource {
         for (int index = entries.length - 1; index >= 0; index--) {
             entries[index] = newestFirst.next();
         }
+        if (rest != null) {
+            Arrays.stream(entries).forEach(rest::addLater);
+        }
         Bytes rows = new Bytes();
         int parts = place.parts();
         while (parts < RowsByKey.PARTS && stepBytes + rows.at < STEP_BYTES) {
-            original.writePart(parts++, rows);
+            rest = rest == null ? original.readPart(parts) : rest;
+            if (rest.writeTo(rows, MAX_STEP_BYTES)) {
+                rest = null;
+                parts++;
+            }
         }
         stepBytes += rows.at;
+        Place next = new Place(rest == null ? mirrorId : ~mirrorId - cutSteps++, count, parts);
         if (parts < RowsByKey.PARTS) {
-            askedNanosByNode.put(node, nowNanos);
+            copiesByNode.put(node, new Copy(nowNanos, next, rest));
         }
-        return new Update(
-                new Place(mirrorId, count, parts), Arrays.asList(entries), Arrays.copyOf(rows.array, rows.at));
+        if (!memory.tryResize(heldBytes()) && rest != null) {
+            copiesByNode.remove(node);
+            return null;
+        }
+        return new Update(next, Arrays.asList(entries), Arrays.copyOf(rows.array, rows.at));
     }
 }

@@ -4,7 +4,6 @@ import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -94,11 +93,7 @@ public final class EntryExtractor {
             addStep(step.batches(), step.rowCount(), since, out);
             if (out.at >= maxBytes) {
                 HotBatch last = step.batches().getLast();
-                PositionRanges ofLast =
-                        PositionRanges.of(last.partition(), Position.NONE, last.firstPosition() + last.toRow() - 1);
-                return hot.covered()
-                        .onlyPartitions(partition -> partition < last.partition())
-                        .plus(hot.covered().intersect(ofLast));
+                return hot.coveredBefore(last, last.toRow());
             }
         }
         return hot.covered();

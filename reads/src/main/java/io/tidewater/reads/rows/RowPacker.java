@@ -67,7 +67,7 @@ final class RowPacker {
     int unpackedBytes(byte[] blocks, int from, int to) {
         long rows = 0;
         for (int block = from; block < to; block += sizeAt(blocks, block)) {
-            rows += (int) Bytes.INT.get(blocks, block + ROWS);
+            rows += rowCountAt(blocks, block);
         }
         return Math.clamp(rows * rowBytes, 0, Integer.MAX_VALUE / 2);
     }
@@ -122,23 +122,31 @@ final class RowPacker {
     /** Adds the rows of some blocks. */
     void unpack(byte[] blocks, int from, int to, Bytes out) {
         for (int block = from; block < to; block += sizeAt(blocks, block)) {
-            int count = (int) Bytes.INT.get(blocks, block + ROWS);
-            out.reserve(count * rowBytes);
-            int at = block + HEADER_BYTES;
-            for (Word word : words) {
-                long least = (long) Bytes.LONG.get(blocks, at);
-                int bits = blocks[at + Long.BYTES];
-                long mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
-                at += Long.BYTES + 1;
-                for (int row = 0; row < count; row++) {
-                    long bit = (long) row * bits;
-                    long loaded = (long) Bytes.LONG.get(blocks, at + (int) (bit >>> 3));
-                    word.set(out.array, out.at + row * rowBytes, least + (loaded >>> (bit & 7) & mask));
-                }
-                at += bytesFor(count, bits);
-            }
-            out.at += count * rowBytes;
+            unpackRows(blocks, block, 0, rowCountAt(blocks, block), out);
         }
+    }
+
+    static int rowCountAt(byte[] blocks, int block) {
+        return (int) Bytes.INT.get(blocks, block + ROWS);
+    }
+
+    /** Adds some rows of one block. */
+    void unpackRows(byte[] blocks, int block, int firstRow, int count, Bytes out) {
+        out.reserve(count * rowBytes);
+        int at = block + HEADER_BYTES;
+        for (Word word : words) {
+            long least = (long) Bytes.LONG.get(blocks, at);
+            int bits = blocks[at + Long.BYTES];
+            long mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
+            at += Long.BYTES + 1;
+            for (int row = 0; row < count; row++) {
+                long bit = (long) (firstRow + row) * bits;
+                long loaded = (long) Bytes.LONG.get(blocks, at + (int) (bit >>> 3));
+                word.set(out.array, out.at + row * rowBytes, least + (loaded >>> (bit & 7) & mask));
+            }
+            at += bytesFor(rowCountAt(blocks, block), bits);
+        }
+        out.at += count * rowBytes;
     }
 
     /**

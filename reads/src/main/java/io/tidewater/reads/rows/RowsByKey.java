@@ -86,7 +86,7 @@ public final class RowsByKey {
         for (int at = 0; at < length; ) {
             long key = (long) Bytes.LONG.get(entries, at);
             int size = layout.sizeAt(entries, at + Long.BYTES);
-            if (mix(key) >>> 56 < partCount) {
+            if (partNumberOf(key) < partCount) {
                 append(key, entries, at + Long.BYTES, size);
                 entryBytes += Long.BYTES + size;
             }
@@ -94,18 +94,17 @@ public final class RowsByKey {
         }
     }
 
-    /** Gives one part's rows as entries. */
-    public void writePart(int part, Bytes out) {
+    /** One part's rows as they are now. */
+    public PartReader readPart(int part) {
+        PartReader reader = new PartReader(layout, part);
         for (var entry : parts.get(part).entries()) {
-            KeyRows.Plain rows = rowsOf(entry.key() * UNMIX, entry.value()).plain();
-            for (int at = rows.from(), size; at < rows.to(); at += size) {
-                size = layout.sizeAt(rows.bytes(), at);
-                out.reserve(Long.BYTES);
-                Bytes.LONG.set(out.array, out.at, rows.key());
-                out.at += Long.BYTES;
-                out.write(rows.bytes(), at, size);
-            }
+            reader.add(rowsOf(entry.key() * UNMIX, entry.value()));
         }
+        return reader;
+    }
+
+    static int partNumberOf(long key) {
+        return (int) (mix(key) >>> 56);
     }
 
     public @Nullable KeyRows find(long key) {

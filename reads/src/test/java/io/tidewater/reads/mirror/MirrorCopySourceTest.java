@@ -20,9 +20,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorCopySourceTest {
     private static final List<Column> COLUMNS =
@@ -120,9 +123,52 @@ class MirrorCopySourceTest {
         assertThat(whole).isGreaterThan(100);
     }
 
+    /** The keys lie in the first part, one in the middle, and the last. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, -1, 144})
+    void aKeyWithVeryManyPackedRowsIsCopiedInSmallStepsWhileMoreCome(long key) {
+        round(400_000, () -> key, () -> random.nextInt(4));
+        round(20_000);
+        RowsByKey copy = new RowsByKey(LAYOUT);
+        MirrorCopySource.Place place = MirrorCopySource.Place.START;
+
+        while (place.parts() < RowsByKey.PARTS) {
+            round(100, () -> key, random::nextLong);
+            round(500);
+            MirrorCopySource.Update update = changes.after("a", place, original, nowNanos);
+            assertThat(update.rows().length).isLessThan(1_100_000);
+            update.applyTo(copy, place);
+            place = update.place();
+        }
+
+        assertThat(LongStream.concat(LongStream.range(-KEYS, 0), LongStream.of(key))
+                        .filter(each -> original.find(each) != null)
+                        .allMatch(each -> Arrays.equals(bytesOf(copy.find(each)), bytesOf(original.find(each)))))
+                .isTrue();
+        changes.tick(nowNanos);
+        assertThat(pool.lentBytes()).isZero();
+    }
+
+    @Test
+    void aStepWithinAPartIsGivenOnlyOnceAndOnlyIfItsRestCanBeHeld() {
+        round(400_000, () -> 0, () -> random.nextInt(4));
+        MirrorCopySource.Place place = changes.after("a", MirrorCopySource.Place.START, original, nowNanos)
+                .place();
+
+        assertThat(changes.after("a", place, original, nowNanos)).isNotNull();
+        assertThat(changes.after("a", place, original, nowNanos)).isNull();
+        assertThat(new MirrorCopySource(2, pool.newSpare(1_000).newLoan())
+                        .after("a", MirrorCopySource.Place.START, original, nowNanos))
+                .isNull();
+    }
+
     private void round(int rows) {
+        round(rows, () -> -1L - random.nextInt(KEYS), random::nextLong);
+    }
+
+    private void round(int rows, LongSupplier keys, LongSupplier values) {
         BatchBuilder batch = new BatchBuilder(COLUMNS);
-        IntStream.range(0, rows).forEach(_ -> batch.addRow(-1L - random.nextInt(KEYS), random.nextLong()));
+        IntStream.range(0, rows).forEach(_ -> batch.addRow(keys.getAsLong(), values.getAsLong()));
         Bytes entries = new Bytes();
         new EntryExtractor(LAYOUT).addMade(batch.build(), Subject.ALWAYS, entries);
         nowNanos += MirrorCopySource.STEP_NANOS;

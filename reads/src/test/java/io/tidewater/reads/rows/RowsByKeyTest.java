@@ -95,7 +95,7 @@ class RowsByKeyTest {
             for (int part = 0; part < RowsByKey.PARTS; part++) {
                 rows.sweep(part, since);
                 Bytes copied = new Bytes();
-                rows.writePart(part, copied);
+                rows.readPart(part).writeTo(copied, Integer.MAX_VALUE);
                 copy.add(copied.array, copied.at, RowsByKey.PARTS);
             }
             List<List<Object>> expected = values(layout, new KeyRows(7, all.array, 0, all.at), since);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,13 +150,14 @@ final class HotKeys {
                 return false;
             }
             if (!account()) {
-                if (isKey) {
-                    copies.hurry(tableId);
-                }
+                hurryCopies();
                 return false;
             }
             try (HotRows rows = hotTier.pin(tableId, fresh, TaskRun.PIN_STEP_BYTES)) {
-                addAll(key, rows);
+                if (!addAll(key, rows)) {
+                    hurryCopies();
+                    return false;
+                }
                 return !rows.covered().isEmpty() && !rows.covered().equals(fresh);
             }
         }
@@ -165,22 +167,42 @@ final class HotKeys {
                 return wanted;
             }
             PositionRanges found = index.find(key, filter);
+            if (found == null) {
+                return wanted;
+            }
             return indexed.encloses(wanted) ? found.intersect(wanted) : wanted.minus(indexed.minus(found));
         }
 
-        /** Rows that the budget has no room for stay unindexed, so every lookup reads them. */
-        private void addAll(Column key, HotRows rows) {
+        /** Rows that the budget has no room for stay unindexed, so every lookup reads them. Returns whether all fitted. */
+        private boolean addAll(Column key, HotRows rows) {
             PositionRanges added = rows.covered();
-            int count = 0;
+            LongPredicate reserve = this::reserve;
             for (HotBatch batch : rows.batches()) {
-                if (++count % 256 == 0 && !account()) {
-                    added = added.onlyPartitions(partition -> partition < batch.partition());
+                int end = index.add(key, batch, since, reserve);
+                if (end < batch.toRow()) {
+                    added = rows.coveredBefore(batch, end);
                     break;
                 }
-                index.add(key, batch, since);
             }
             account();
             indexed = indexed.plus(added);
+            return added.equals(rows.covered());
+        }
+
+        private void hurryCopies() {
+            if (isKey) {
+                copies.hurry(tableId);
+            }
+        }
+
+        private boolean reserve(long bytes) {
+            long before = freeBytes.getAndUpdate(free -> fits(bytes, free) ? free - bytes : free);
+            sizeBytes += fits(bytes, before) ? bytes : 0;
+            return fits(bytes, before);
+        }
+
+        private boolean fits(long bytes, long free) {
+            return free - bytes >= (isKey ? 0 : reservedBytes);
         }
 
         /** Returns whether it has been given up. */
@@ -203,8 +225,8 @@ final class HotKeys {
         /** Returns whether there is room for more. */
         private boolean account() {
             long before = sizeBytes;
-            sizeBytes = index.sizeBytes();
-            return freeBytes.addAndGet(before - sizeBytes) > (isKey ? 0 : reservedBytes);
+            sizeBytes = idleSweeps > MAX_IDLE_SWEEPS ? 0 : index.sizeBytes();
+            return fits(KeyIndex.SEGMENT_BYTES, freeBytes.addAndGet(before - sizeBytes));
         }
     }
 }

@@ -12,6 +12,7 @@ import static io.tidewater.core.schema.ColumnType.decimal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
@@ -19,6 +20,7 @@ import io.tidewater.core.batch.BatchPacker;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
@@ -30,14 +32,19 @@ import io.tidewater.spi.lake.ParquetFiles.Written;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -135,6 +142,39 @@ class DaySealTest {
                 .sum();
 
         assertThat(packedBytes).isLessThan(rawBytes - 240_000);
+    }
+
+    @Test
+    void aWideBacklogOnASmallNodeEndsItsFilesBeforeTheirFootersOutgrowTheirShare() throws IOException {
+        ColumnType[] types = new ColumnType[1_000];
+        Arrays.setAll(types, index -> index == 1 ? TIMESTAMP : BIGINT);
+        Schema wide = SampleRows.schema(1, types);
+        BatchBuilder builder = new BatchBuilder(wide.columns());
+        for (int index = 0; index < types.length; index++) {
+            for (int row = 0; row < 500; row++) {
+                builder.column(index).addLong(index == 1 ? (FIRST_DAY + row % 3) * DAY : row % 4);
+            }
+        }
+        ColumnBatch batch = BatchPacker.pack(builder.build());
+        List<HotBatch> hot = IntStream.range(0, 36)
+                .mapToObj(number -> new HotBatch(0, 1 + 500L * number, batch, 0, 500))
+                .toList();
+        long stepBytes = 12 << 20;
+
+        List<Written> written = filesOf(new MemoryPool(3 * stepBytes))
+                .sealByDay(SampleRows.table(1, TIME, KEY, wide), SampleRows.pinned(hot, PositionRanges.EMPTY));
+
+        List<Long> chunks = new ArrayList<>();
+        for (Written file : written) {
+            byte[] bytes = Files.readAllBytes(file.path());
+            int length = (int) Bytes.INT.get(bytes, bytes.length - 8);
+            chunks.add(1_002L
+                    * Util.readFileMetaData(new ByteArrayInputStream(bytes, bytes.length - 8 - length, length))
+                            .getRow_groupsSize());
+        }
+        assertThat(written.stream().mapToLong(Written::rowCount).sum()).isEqualTo(18_000);
+        assertThat(chunks).allMatch(count -> (count - 1_002) * 512 <= stepBytes / 4);
+        assertThat(chunks.stream().mapToLong(count -> count).sum()).isLessThan(45_000);
     }
 
     private static TableFiles filesOf(MemoryPool pool) {

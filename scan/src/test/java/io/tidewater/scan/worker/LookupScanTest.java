@@ -346,4 +346,24 @@ class LookupScanTest extends ScanFixture {
             keys.sweep();
         }
     }
+
+    @Test
+    void theKeyIndexStopsWithinABatchAtItsBudget() {
+        BatchBuilder rows = new BatchBuilder(SCHEMA.columns());
+        for (int row = 0; row < 300_000; row++) {
+            rows.addRow(row % 1_000L, Instant.EPOCH, 1, "");
+        }
+        table.append(0, rows.buildForWrite());
+        HotKeys keys = new HotKeys(nodes.getFirst(), nodes.getFirst().worker.copies, 700_000);
+        RowFilter absent =
+                new RowFilter(COLUMNS, List.of(new ColumnFilter(KEY.fieldId(), -1L, -1L, List.of())), COLUMNS, _ -> {});
+        PositionRanges wanted = PositionRanges.upTo(table.cut().positions());
+
+        long unindexed = table.rowsIn(keys.candidates(1, KEY, absent, wanted, () -> {})).stream()
+                .mapToLong(HotBatch::rowCount)
+                .sum();
+
+        // There is room for two hash tables, of 65,535 entries each.
+        assertThat(unindexed).isBetween(165_000L, 175_000L);
+    }
 }
