@@ -203,6 +203,7 @@ record LakeEdits(
     @Override
     public Turn takeTurn(long tableId, Queue queue, Deadline deadline) {
         AskedTurn turn = new AskedTurn(tableId, queue, deadline);
+        roles.protect(tableId, turn, turn.ended);
         threads.execute(turn::keepAsking);
         return turn;
     }

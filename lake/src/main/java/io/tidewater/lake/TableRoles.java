@@ -20,6 +20,7 @@ import io.tidewater.lake.upkeep.ReadSamples;
 import io.tidewater.lake.upkeep.TableMaintenance;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -58,6 +60,10 @@ final class TableRoles implements AutoCloseable {
     private final HeapBudget waitingSeals;
     private final Map<Long, FollowerRole> tables = new ConcurrentHashMap<>();
     private final Map<Long, CommitterRole> committerRoles = new ConcurrentHashMap<>();
+
+    /** This node's statements' turns, with their tables' IDs. A new committer cannot know at which versions they began. */
+    private final Map<EditStore.Turn, Long> turns = new ConcurrentHashMap<>();
+
     private final CompletableFuture<Cuts> cuts = new CompletableFuture<>();
     private boolean closed;
 
@@ -104,7 +110,12 @@ final class TableRoles implements AutoCloseable {
         });
         PendingSeals.serve(node.peers(), tableId -> {
             FollowerRole table = tables.get(tableId);
-            return table == null ? Long.MAX_VALUE : table.sealer().oldestBasis();
+            return turns.entrySet().stream()
+                    .filter(turn -> turn.getValue().equals(tableId))
+                    .map(turn -> turn.getKey().start())
+                    .filter(start -> start.state() == Future.State.SUCCESS)
+                    .mapToLong(CompletableFuture::resultNow)
+                    .reduce(table == null ? Long.MAX_VALUE : table.sealer().oldestBasis(), Math::min);
         });
         gauge(
                 "lake_compaction_debt_bytes",
@@ -114,6 +125,12 @@ final class TableRoles implements AutoCloseable {
                 "lake_garbage_objects",
                 "Objects of those tables that wait to be deleted",
                 TableMaintenance::garbageObjects);
+    }
+
+    /** Keeps the objects of a turn from being condemned, until it has ended. */
+    void protect(long tableId, EditStore.Turn turn, CompletableFuture<?> ended) {
+        turns.put(turn, tableId);
+        var _ = ended.thenRun(() -> turns.remove(turn));
     }
 
     void useCuts(Cuts given) {

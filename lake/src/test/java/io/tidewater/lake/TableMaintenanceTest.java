@@ -22,7 +22,9 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Threads;
@@ -389,6 +391,27 @@ class TableMaintenanceTest {
         cluster.assertAllDurable();
         assertThat(cluster.currentFiles()).extracting(DataFile::key).hasSize(2).contains(key);
         assertThat(cluster.node(1).metric("lake_lost_seals_total")).isZero();
+    }
+
+    @Test
+    void aNewCommitterSparesTheObjectsOfAnEditThatIsRunning() {
+        start(Tables.readings(3), NO_TRICKLE);
+        cluster.writeDurably(0, 1);
+        EditStore edits = cluster.node(1).lake().catalog().edits();
+        String key;
+        try (EditStore.Turn turn = edits.takeTurn(Tables.ID, EditStore.Queue.POSITIONS, deadline())) {
+            long version = deadline().await(turn.start());
+            key = edits.storePage(Tables.ID, version, EditLog.EMPTY, deadline()).key();
+            cluster.writeDurably(0, 2);
+
+            cluster.setCommitter(2);
+            cluster.publish();
+            awaitSweeps();
+            cluster.writeDurably(1, 3);
+
+            assertThat(edits.hasCondemned(Tables.ID, version)).isFalse();
+        }
+        await("the turn's object is deleted", () -> cluster.store.keys(key).isEmpty());
     }
 
     private void assertCondemnedAndSealedAgain(String key, CompletableFuture<Void> release) {

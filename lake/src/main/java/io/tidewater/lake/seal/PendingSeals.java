@@ -14,11 +14,11 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a table's committer which seals are still on their way to it, so that it does not condemn their files. */
+/** Tells a table's committer which seals and edits are still on their way to it, so that it does not condemn their files. */
 public final class PendingSeals {
     private static final long ASK_MILLIS = 2_000;
 
-    /** For a table's ID, the oldest basis among a node's seals. */
+    /** For a table's ID, the oldest basis among a node's seals and edits. */
     private static final GroupMethod<Long, Empty, Long> OLDEST_BASIS = new GroupMethod<>(
             340, "lake.uploads", Method.Lane.CONTROL, Codecs.LONG, Codecs.NOTHING, Codecs.LONG, false);
 
