@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Locale;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** What one caller may do. */
@@ -66,6 +67,11 @@ public interface Access {
 
     /** For a name that the caller must not learn from the refusal. */
     default void requireMeaning(String name, long id, String subject) {}
+
+    /** What {@code now()} gives in a statement that begins at this moment. A PostgreSQL transaction keeps one value. */
+    default Instant clockAt(Instant start) {
+        return start;
+    }
 
     /** Whose producers the caller's are. See {@code ProducerNames}. */
     default String principal() {

@@ -227,7 +227,7 @@ public final class ShortReadRouter implements ShortReads {
                 return route.statement()
                         .run(
                                 params,
-                                new Arguments(params, plan.parameterCount, Instant.now()),
+                                new Arguments(params, plan.parameterCount, access.clockAt(Instant.now())),
                                 access.caller(),
                                 leftMillis());
             } catch (TidewaterException e) {

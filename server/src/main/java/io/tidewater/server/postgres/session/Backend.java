@@ -23,6 +23,7 @@ import io.tidewater.spi.sql.MetType;
 import io.tidewater.spi.sql.SqlResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.Untyped;
+import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Arrays;
@@ -179,6 +180,7 @@ final class Backend {
     RowCursor read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
+        session.beforeRead();
         UnrolledStatement query = translate(sql.text(), declaredOids, parameters);
         SqlResult result = Errors.whileReading(() -> atCut(sql, query.sql(), deadline, (at, access) -> {
             UnrolledStatement typed = new Typing(at, deadline, cancel).convert(query, parameters);
@@ -248,8 +250,12 @@ final class Backend {
                     "%s cannot be rolled back, so it cannot run at this point of a transaction; commit first, and send it before any INSERT"
                             .formatted(change.keyword().toUpperCase(Locale.ROOT)));
         }
-        QueryRequest request = requestOf(change, flat, parameters, deadline, cancel);
-        try (SqlResult result = execute(request, session.access(), cancel)) {
+        try (SqlResult result = block != null && isTableAs(change)
+                ? atCut(change.sql(), flat.sql(), deadline, (at, access) -> {
+                    UnrolledStatement typed = new Typing(at, deadline, cancel).convert(flat, parameters);
+                    return execute(request(typed.sql(), typed.values(), at, deadline), access, cancel);
+                })
+                : execute(requestOf(change, flat, parameters, deadline, cancel), session.access(), cancel)) {
             if (copies) {
                 if (!result.command().equals("COPY TO")) {
                     noteWrite(result.head().cut(), Level.DURABLE);
@@ -261,6 +267,9 @@ final class Backend {
                 noteWrite(made.token(), Level.DURABLE);
                 if (!inserts && !deletes) {
                     session.noteDefinition("CREATE TABLE");
+                }
+                if (block != null) {
+                    block.addCutOfNewTable(made.token());
                 }
                 return (deletes ? tagOf(change) : inserts ? "INSERT 0" : "SELECT") + " " + made.rows();
             }
@@ -319,39 +328,34 @@ final class Backend {
         waiter(deadline).accept(services.await(tokens, stage, session.access(), deadline, session.currentWork()));
     }
 
-    /** The watermarks of the tables that the statement names, once they include {@code tidewater.after}. A block keeps its first. */
+    /** The watermarks of the tables that the statement names, once they include {@code tidewater.after}. A block's first read takes all tables'. */
     private List<Token> durableCut(String sql, Deadline deadline) {
         TransactionBlock block = session.block();
         Map<Long, Cut> cuts = block == null ? new HashMap<>() : block.durableCuts;
         List<TableDefinition> named =
                 tables.in(sql).stream().filter(tables::isOpen).toList();
-        List<Token> after = session.variables().after();
-        for (TableDefinition table : named) {
-            if (!cuts.containsKey(table.id())) {
-                if (!after.isEmpty()) {
-                    awaitStage(after, Level.DURABLE.label(), deadline);
-                }
-                // Every watermark is beyond these, so the only wait is for its proof.
-                long[] beforeAll = new long[table.partitionCount()];
-                Arrays.fill(beforeAll, -1);
-                CompletableFuture<Cut> watermark = services.stages()
-                        .watermarkBeyond(
-                                table.id(),
-                                Level.DURABLE.label(),
-                                new Cut(table.id(), beforeAll, 0, Floors.NONE),
-                                deadline,
-                                deadline);
-                try {
-                    waiter(deadline).accept(watermark);
-                    cuts.put(table.id(), watermark.join());
-                } finally {
-                    watermark.cancel(false);
-                }
+        if (cuts.isEmpty() && !named.isEmpty()) {
+            List<Token> after = session.variables().after();
+            if (!after.isEmpty()) {
+                awaitStage(after, Level.DURABLE.label(), deadline);
             }
+            List<TableDefinition> all = block == null
+                    ? named
+                    : tables.readable().stream().filter(tables::isOpen).toList();
+            cuts.putAll(CutsOfAllTables.choose(this::durableWatermark, all, named, deadline, waiter(deadline)));
         }
         return List.of(Token.of(named.stream()
-                .map(table -> Objects.requireNonNull(cuts.get(table.id())))
+                .map(table -> Optional.ofNullable(cuts.get(table.id()))
+                        .orElseThrow(() -> TransactionBlock.outsideCut("It has no watermark of " + table.name())))
                 .toList()));
+    }
+
+    private CompletableFuture<Cut> durableWatermark(TableDefinition table, Deadline deadline) {
+        // Every watermark is beyond these, so the only wait is for its proof.
+        long[] beforeAll = new long[table.partitionCount()];
+        Arrays.fill(beforeAll, -1);
+        Cut start = new Cut(table.id(), beforeAll, 0, Floors.NONE);
+        return services.stages().watermarkBeyond(table.id(), Level.DURABLE.label(), start, deadline, deadline);
     }
 
     /** Empty unless {@code tidewater.at} is set. */
@@ -536,7 +540,7 @@ final class Backend {
             throw atBlocksCut
                             && e.code() == ErrorCode.INVALID_TOKEN
                             && session.variables().after().isEmpty()
-                    ? TransactionBlock.outsideCut(e)
+                    ? TransactionBlock.outsideCut(String.valueOf(e.getMessage()))
                     : explain(e, sql);
         }
     }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the tables that a statement may read, by the words of its text. */
 record NamedTables(Services services, PostgresSession session) {
@@ -23,13 +24,25 @@ record NamedTables(Services services, PostgresSession session) {
         return tablesWith(namesIn(sql));
     }
 
-    Set<Long> idsIn(String sql) {
-        return in(sql).stream().map(TableDefinition::id).collect(Collectors.toSet());
+    /** The tables whose earlier rows the statement must follow: those that it reads, and the target of one that may become an edit. */
+    Set<Long> idsToAwait(String sql) {
+        return tablesWith(withSources(namesToAwait(sql))).stream()
+                .map(TableDefinition::id)
+                .collect(Collectors.toSet());
     }
 
-    /** In lower case, at least the names that the statement reads: all that stand after its first FROM, all of an UPDATE or REPLACE WHERE, and those behind plain views. */
+    static Set<String> namesToAwait(String sql) {
+        List<Lexeme> lexemes = Lexer.all(sql);
+        boolean mayBeEdit = !lexemes.isEmpty()
+                && (lexemes.getFirst().is("copy")
+                        || (lexemes.getFirst().is("insert")
+                                && lexemes.stream().anyMatch(word -> word.is("select") || word.is("from"))));
+        return mayBeEdit ? namesOf(lexemes.stream()) : namesWrittenIn(lexemes);
+    }
+
+    /** In lower case, at least the names that the statement reads: all that stand after its first FROM, all of an UPDATE, a REPLACE WHERE or a COPY TO, and those behind plain views. */
     private Set<String> namesIn(String sql) {
-        return withSources(namesWrittenIn(sql));
+        return withSources(namesWrittenIn(Lexer.all(sql)));
     }
 
     private Set<String> withSources(Set<String> first) {
@@ -50,18 +63,22 @@ record NamedTables(Services services, PostgresSession session) {
         return names;
     }
 
-    private static Set<String> namesWrittenIn(String sql) {
-        List<Lexeme> lexemes = Lexer.all(sql);
+    private static Set<String> namesWrittenIn(List<Lexeme> lexemes) {
         boolean readsTarget = IntStream.range(1, lexemes.size())
                 .anyMatch(index -> lexemes.getFirst().is("update")
+                        || (lexemes.getFirst().is("copy") && lexemes.get(index).is("to"))
                         || (lexemes.get(index - 1).is("replace")
                                 && lexemes.get(index).is("where")));
-        return lexemes.stream()
+        return namesOf(lexemes.stream()
                 .dropWhile(lexeme -> !readsTarget
                         && !lexeme.is("from")
                         && !lexeme.is("table")
                         && !lexeme.is("pivot")
-                        && !lexeme.is("unpivot"))
+                        && !lexeme.is("unpivot")));
+    }
+
+    private static Set<String> namesOf(Stream<Lexeme> lexemes) {
+        return lexemes
                 .filter(lexeme -> lexeme.isName() || lexeme.kind() == Lexeme.Kind.STRING)
                 .map(lexeme -> lexeme.value().toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());

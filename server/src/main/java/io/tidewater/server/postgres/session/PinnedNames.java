@@ -58,7 +58,7 @@ final class PinnedNames {
         private final boolean atBlocksCut;
 
         Guard(ConnectionAccess access, boolean atBlocksCut) {
-            super(access, access.connection());
+            super(access);
             this.atBlocksCut = atBlocksCut;
         }
 

@@ -17,6 +17,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.time.Instant;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -63,6 +65,9 @@ public final class PostgresSession implements AutoCloseable {
 
     /** Whether some came after the last COMMIT. PostgreSQL could undo those, and Tidewater cannot. */
     private boolean changedSinceCommit;
+
+    /** What {@code now()} gives until the transaction ends. Its first statement sets it. */
+    private AtomicReference<@Nullable Instant> clock = new AtomicReference<>();
 
     /** Completing it stops what the connection is doing now. */
     private volatile CompletableFuture<Void> work = new CompletableFuture<>();
@@ -150,6 +155,7 @@ public final class PostgresSession implements AutoCloseable {
         if (block != null) {
             return block.failed ? 'E' : 'T';
         }
+        clock = new AtomicReference<>();
         portals.removeIf(portal -> !portal.held);
         return 'I';
     }
@@ -210,7 +216,8 @@ public final class PostgresSession implements AutoCloseable {
     }
 
     ConnectionAccess access() {
-        return new ConnectionAccess(access.get(), identity);
+        boolean isInTransaction = block != null || implicit.isOpen();
+        return new ConnectionAccess(access.get(), identity, isInTransaction ? clock : new AtomicReference<>());
     }
 
     SessionVariables variables() {
@@ -290,9 +297,20 @@ public final class PostgresSession implements AutoCloseable {
                 && name.equals(SessionVariables.ISOLATION)
                 && value != null
                 && !value.matches("(?is)read .*")) {
-            begin();
-            requireBlock(name).isImplicit = true;
+            beginImplicitly();
         }
+    }
+
+    /** A pipeline keeps one cut if its client has asked for that. Other clients' reads need not choose a cut of every table. */
+    void beforeRead() {
+        if (block == null && implicit.isOpen() && variables.asksForOneCut()) {
+            beginImplicitly();
+        }
+    }
+
+    private void beginImplicitly() {
+        begin();
+        requireBlock(SessionVariables.ISOLATION).isImplicit = true;
     }
 
     void noteChange() {
@@ -401,10 +419,10 @@ public final class PostgresSession implements AutoCloseable {
             }
         } else if (commit) {
             sync();
-            closeCursors(true);
+            endTransaction(true);
         } else {
             rollBackImplicit();
-            closeCursors(false);
+            endTransaction(false);
         }
         if (!committed && changedSinceCommit) {
             throw SqlState.INVALID_TRANSACTION_END.error("Writes cannot be rolled back");
@@ -455,7 +473,7 @@ public final class PostgresSession implements AutoCloseable {
             ending.keepFirstRows(0);
             variables = committed ? ending.lasting : ending.before;
             countState(Math.min(stateBytes, weightWith(variables)));
-            closeCursors(committed);
+            endTransaction(committed);
         }
     }
 
@@ -487,7 +505,8 @@ public final class PostgresSession implements AutoCloseable {
         stateBytes = bytes;
     }
 
-    private void closeCursors(boolean committed) {
+    private void endTransaction(boolean committed) {
+        clock = new AtomicReference<>();
         portals.removeIf(portal -> !portal.held || !(committed || portal.committed));
         portals.names().forEach(name -> portals.get(name).committed = true);
     }

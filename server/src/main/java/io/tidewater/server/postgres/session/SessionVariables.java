@@ -243,6 +243,12 @@ final class SessionVariables {
         return !mode.equals("off") && checkSwitch(mode).equals("on");
     }
 
+    /** Whether the client itself has set a default isolation level under which a transaction's reads agree. */
+    boolean asksForOneCut() {
+        String level = changed.getOrDefault(DEFAULT + ISOLATION, initial.get(DEFAULT + ISOLATION));
+        return level != null && !level.startsWith("read ");
+    }
+
     boolean isSerializable() {
         return get(ISOLATION).equals("serializable");
     }

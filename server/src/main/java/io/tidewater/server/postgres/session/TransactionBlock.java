@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction block. It reads every table at the cut that its first read chose, and holds its writes until it commits. */
 final class TransactionBlock {
-    /** How long the first read waits for tables that it does not name. */
-    private static final long OTHER_TABLES_MILLIS = 2_000;
-
     private static final int MAX_CUTS = 5;
     private static final int MAX_SAVEPOINTS = 1_000;
 
@@ -48,7 +45,7 @@ final class TransactionBlock {
     final SessionVariables before;
     final PinnedNames pinnedNames = new PinnedNames();
 
-    /** By table, the watermark at which it has been read under {@code SET tidewater.at = 'durable'}. */
+    /** By table, its watermark at the first read under {@code SET tidewater.at = 'durable'}. */
     final Map<Long, Cut> durableCuts = new HashMap<>();
 
     SessionVariables lasting;
@@ -83,31 +80,22 @@ final class TransactionBlock {
         return hasCut;
     }
 
-    /** A table whose cut cannot be had now is left out, unless it is one of those {@code named}. */
-    void chooseCut(
-            Cuts chooser,
-            List<TableDefinition> all,
-            List<TableDefinition> named,
-            List<Token> after,
-            Deadline deadline,
-            Consumer<CompletableFuture<?>> await) {
-        Map<Long, CompletableFuture<Cuts.Chosen>> choices = new HashMap<>();
-        named.forEach(table -> choices.put(table.id(), chooser.choose(table.id(), after, List.of(), false, deadline)));
-        List<CompletableFuture<?>> awaited = new ArrayList<>(choices.values());
-        Deadline soon = deadline.atMostMillis(OTHER_TABLES_MILLIS);
-        for (TableDefinition table : all) {
-            CompletableFuture<Cuts.Chosen> choice =
-                    choices.computeIfAbsent(table.id(), id -> chooser.choose(id, after, List.of(), false, soon));
-            awaited.add(choice.handle((_, _) -> true));
-        }
-        awaited.forEach(await);
-        choices.forEach((tableId, choice) -> {
-            if (choice.state() == Future.State.SUCCESS) {
-                cuts.put(tableId, choice.resultNow().cut());
-            }
-        });
+    void setCut(Map<Long, Cut> chosen, List<TableDefinition> all) {
+        cuts.putAll(chosen);
         pinnedNames.learn(all);
         hasCut = true;
+    }
+
+    /** The table that the block has made by a query, as it was made. It was not there when the cuts were chosen. */
+    void addCutOfNewTable(Token made) {
+        for (Cut cut : made.cuts()) {
+            if (hasCut) {
+                cuts.put(cut.tableId(), cut);
+            }
+            if (!durableCuts.isEmpty()) {
+                durableCuts.put(cut.tableId(), cut);
+            }
+        }
     }
 
     /** Runs a read. If it chooses the block's cut, and an ERASE or retention overtakes that, nobody has seen the cut, so it takes a newer one. */
@@ -143,11 +131,11 @@ final class TransactionBlock {
         });
     }
 
-    static RuntimeException outsideCut(TidewaterException cause) {
+    static RuntimeException outsideCut(String detail) {
         return SqlState.SERIALIZATION_FAILURE
                 .error(
                         "A table was created or altered after this block's first read, or could not be reached then; start a new block")
-                .withDetail(String.valueOf(cause.getMessage()));
+                .withDetail(detail);
     }
 
     /**
