@@ -454,7 +454,7 @@ final class Deletes {
                         false,
                         request.level(),
                         whole.deadline().remainingMillis()),
-                whole.startedAt(),
+                whole.now(),
                 work);
     }
 
@@ -463,7 +463,7 @@ final class Deletes {
         return asPartOf(
                 whole,
                 whole.request().begunAt(System.nanoTime() - whole.elapsedMicros() * 1_000),
-                whole.startedAt(),
+                whole.now(),
                 work);
     }
 

@@ -39,7 +39,7 @@ record HeldCondition(
                 table,
                 query.sql(),
                 query.request().params(),
-                query.startedAt(),
+                query.now(),
                 read.cuts().stream().filter(cut -> cut.tableId() != table.id()).toList(),
                 count);
     }

@@ -49,6 +49,7 @@ final class RunningQuery {
     private final Access access;
     private final Deadline deadline;
     private final Instant startedAt;
+    private final Instant now;
     private final long startedNanos;
     private final AtomicLong rows = new AtomicLong();
     private final Deque<Runnable> releases = new ArrayDeque<>();
@@ -86,12 +87,12 @@ final class RunningQuery {
     }
 
     RunningQuery(String id, QueryRequest request, Access access, Instant startedAt, long startedNanos) {
-        this(id, request, access, startedAt, startedNanos, new QueryListing());
+        this(id, request, access, startedAt, access.clockAt(startedAt), startedNanos, new QueryListing());
     }
 
     /** A part of a statement. It is listed as the whole is, and {@code now()} gives the moment that it is told. */
     RunningQuery(RunningQuery whole, String id, QueryRequest request, Instant now) {
-        this(id, request, whole.access, now, System.nanoTime(), whole.listing);
+        this(id, request, whole.access, whole.startedAt, now, System.nanoTime(), whole.listing);
     }
 
     private RunningQuery(
@@ -99,6 +100,7 @@ final class RunningQuery {
             QueryRequest request,
             Access access,
             Instant startedAt,
+            Instant now,
             long startedNanos,
             QueryListing listing) {
         this.listing = listing;
@@ -108,6 +110,7 @@ final class RunningQuery {
         this.access = access;
         this.deadline = Deadline.afterMillis(request.timeoutMillis());
         this.startedAt = startedAt;
+        this.now = now;
     }
 
     static TidewaterException cancelled() {
@@ -136,6 +139,11 @@ final class RunningQuery {
 
     Instant startedAt() {
         return startedAt;
+    }
+
+    /** What {@code now()} gives. */
+    Instant now() {
+        return now;
     }
 
     long elapsedMicros() {

@@ -140,7 +140,7 @@ final class Selects {
             if (!parsed.sealedReferences().isEmpty()) {
                 query.seal();
             }
-            arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
+            arguments = new Arguments(params, parsed.parameterCount(), query.now());
             Map<String, Entry> entries = binder.lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();

@@ -100,8 +100,10 @@ final class StatementSnapshot {
         if (fresh.hasPassed() && at.isEmpty()) {
             beginChoosing(chosen.keySet()).forEach((tableId, choice) -> {
                 Cuts.Chosen latest = query.await(choice);
-                // The plan was made for the first cut's schema.
-                if (latest.cut().schemaVersion() == cut(tableId).schemaVersion()) {
+                // The plan and its refusals were judged at the first cut, so the next may differ only in streamed rows.
+                if (latest.cut().schemaVersion() == cut(tableId).schemaVersion()
+                        && latest.cut().edits() == cut(tableId).edits()
+                        && latest.cut().floors().equals(cut(tableId).floors())) {
                     chosen.put(tableId, latest);
                 }
             });

@@ -9,6 +9,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.spi.sql.Access;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +29,7 @@ class RunningQueryTest {
         Problem expired =
                 Problem.of(ErrorCode.CUT_EXPIRED, "Retention has removed rows").withOutcome(Outcome.NOT_WRITTEN);
 
-        Problem told = new RunningQuery("id", request, null, Instant.EPOCH)
+        Problem told = new RunningQuery("id", request, Access.ALL, Instant.EPOCH)
                 .blameless(expired.toException())
                 .problem();
 
@@ -54,7 +55,7 @@ class RunningQueryTest {
     private static ErrorCode timedOut(Consumer<RunningQuery> steps) {
         QueryRequest request =
                 new QueryRequest("FROM t", List.of(), List.of(), List.of(), false, Level.REPLICATED, 3_600_000);
-        RunningQuery query = new RunningQuery("id", request, null, Instant.EPOCH);
+        RunningQuery query = new RunningQuery("id", request, Access.ALL, Instant.EPOCH);
         query.noteLookup(() -> true);
         steps.accept(query);
         return query.blameless(new TidewaterException(ErrorCode.TIMEOUT, "Late"))
@@ -63,7 +64,7 @@ class RunningQueryTest {
 
     private static ErrorCode overtakenByRetention(List<Token> at) {
         QueryRequest request = new QueryRequest("FROM t", List.of(), List.of(), at, false, Level.REPLICATED, 1_000);
-        RunningQuery query = new RunningQuery("id", request, null, Instant.EPOCH);
+        RunningQuery query = new RunningQuery("id", request, Access.ALL, Instant.EPOCH);
         TidewaterException expired = new TidewaterException(ErrorCode.CUT_EXPIRED, "Retention has removed rows");
         query.end(expired);
         return query.reasonOr(expired).code();

@@ -585,13 +585,18 @@ final class Backend {
         block.requireReadable(named, session.variables());
         if (!block.hasCut() && !named.isEmpty()) {
             awaitOwnWrites(_ -> true, deadline);
-            block.chooseCut(
-                    services.stages(),
-                    tables.readable(),
-                    named,
-                    session.variables().after(),
-                    deadline,
-                    waiter(deadline));
+            List<Token> after = session.variables().after();
+            List<TableDefinition> all = tables.readable();
+            block.setCut(
+                    CutsOfAllTables.choose(
+                            (table, limit) -> services.stages()
+                                    .choose(table.id(), after, List.of(), false, limit)
+                                    .thenApply(Cuts.Chosen::cut),
+                            all,
+                            named,
+                            deadline,
+                            waiter(deadline)),
+                    all);
         }
 
         return block.cutOf(named);
@@ -600,7 +605,7 @@ final class Backend {
     private void awaitOwnWrites(String sql, Deadline deadline) {
         if (ownWrites.size() > 0) {
             boolean all = ownWrites.size() > MAX_PENDING_WRITES;
-            Set<Long> read = tables.idsIn(sql);
+            Set<Long> read = tables.idsToAwait(sql);
             awaitOwnWrites(tableId -> all || read.contains(tableId), deadline);
         }
     }

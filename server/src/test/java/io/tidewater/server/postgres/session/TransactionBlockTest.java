@@ -36,7 +36,7 @@ class TransactionBlockTest {
     private int readWithCutsExpiredUpTo(int expired) {
         return block.withLiveCut(() -> {
             if (!block.hasCut()) {
-                block.chooseCut(null, List.of(), List.of(), List.of(), Deadline.afterMillis(1_000), _ -> {});
+                block.setCut(Map.of(), List.of());
                 cut++;
             }
             if (cut <= expired) {
