@@ -269,6 +269,8 @@ final class MessageLoop {
                 oids.forEach(body::writeInt);
             });
         } else {
+            // Describing a read begins it.
+            session.holdUntilSync(true);
             rows = executor.describe(session.portals().get(name));
         }
         rows.ifPresentOrElse(encoder -> out.send('T', encoder::describe), () -> out.send('n'));
