@@ -104,18 +104,17 @@ class AddedRowsStagesTest {
     void resolvedIsWaitedForThoughNoLogHasARow() {
         cluster.createTable(
                 0, "keyed (id BIGINT, note TEXT, v BIGINT, PRIMARY KEY (id)) WITH (partitions = 2, version = 'v')");
+        // A resolver that is held before it has loaded has no figure at all.
+        await(change("INSERT INTO keyed VALUES (1, 'a', 1)", 0), "resolved", 120_000)
+                .ok();
         hold("Resolver");
 
-        String token = post(
-                        "sql", Map.of("sql", "INSERT INTO keyed VALUES (1, 'a', 1)", "producer", "p", "sequence", 0))
-                .ok()
-                .get("token")
-                .asText();
+        String token = change("INSERT INTO keyed VALUES (1, 'b', 2)", 1);
 
         await(token, "resolved", 300).error(504, "TIMEOUT");
         assertThat(waiting(token, "resolved")).hasToString("[2]");
-        eventually(
-                () -> watermark("keyed", "resolved").at("/behind/0/partition").asInt() == 2);
+        eventually(() ->
+                watermark("keyed", "resolved").findValuesAsText("partition").contains("2"));
         release();
         await(token, "resolved", 120_000).ok();
         assertThat(waiting(token, "resolved")).isEmpty();
@@ -145,7 +144,10 @@ class AddedRowsStagesTest {
     }
 
     private static String add(String table, int sequence) {
-        String sql = "INSERT INTO " + table + " SELECT i, 'oil leak' FROM range(10) r(i)";
+        return change("INSERT INTO " + table + " SELECT i, 'oil leak' FROM range(10) r(i)", sequence);
+    }
+
+    private static String change(String sql, int sequence) {
         return post("sql", Map.of("sql", sql, "producer", "p", "sequence", sequence))
                 .ok()
                 .get("token")

@@ -3,8 +3,8 @@ package io.tidewater.spi.sql;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.Locale;
 import java.time.Instant;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** What one caller may do. */

@@ -461,10 +461,7 @@ final class Deletes {
     /** A part with all the whole's options, which chooses its cuts anew. */
     <T> T asRerunOf(RunningQuery whole, Function<RunningQuery, T> work) {
         return asPartOf(
-                whole,
-                whole.request().begunAt(System.nanoTime() - whole.elapsedMicros() * 1_000),
-                whole.now(),
-                work);
+                whole, whole.request().begunAt(System.nanoTime() - whole.elapsedMicros() * 1_000), whole.now(), work);
     }
 
     /** @param now what {@code now()} gives in it */

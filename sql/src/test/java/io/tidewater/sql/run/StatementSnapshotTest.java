@@ -23,12 +23,15 @@ class StatementSnapshotTest {
     /** A read with {@code since} was found to cross no DELETE at its first cut, and would give the rows of a later one as new. */
     @Test
     void aStatementThatHasWaitedMovesOnToNewRowsButNotPastAnEdit() {
-        Map<Long, Cut> latest = new ConcurrentHashMap<>(Map.of(STREAMED, cut(STREAMED, 5, 1), EDITED, cut(EDITED, 5, 1)));
+        Map<Long, Cut> latest =
+                new ConcurrentHashMap<>(Map.of(STREAMED, cut(STREAMED, 5, 1), EDITED, cut(EDITED, 5, 1)));
         Cuts cuts = (Cuts) Proxy.newProxyInstance(
                 Cuts.class.getClassLoader(),
                 new Class<?>[] {Cuts.class},
-                (_, _, args) -> CompletableFuture.completedFuture(new Cuts.Chosen(latest.get((Long) args[0]), List.of())));
-        RunningQuery query = new RunningQuery("id", SqlFixture.request("FROM s, e", 120_000), Access.ALL, Instant.EPOCH);
+                (_, _, args) ->
+                        CompletableFuture.completedFuture(new Cuts.Chosen(latest.get((Long) args[0]), List.of())));
+        RunningQuery query =
+                new RunningQuery("id", SqlFixture.request("FROM s, e", 120_000), Access.ALL, Instant.EPOCH);
         StatementSnapshot snapshot = new StatementSnapshot(
                 List.of(STREAMED, EDITED), new QueryReaders(() -> cuts, null, null, null, null), 0, query);
         latest.putAll(Map.of(STREAMED, cut(STREAMED, 9, 1), EDITED, cut(EDITED, 9, 2)));

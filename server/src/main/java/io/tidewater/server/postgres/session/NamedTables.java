@@ -78,8 +78,7 @@ record NamedTables(Services services, PostgresSession session) {
     }
 
     private static Set<String> namesOf(Stream<Lexeme> lexemes) {
-        return lexemes
-                .filter(lexeme -> lexeme.isName() || lexeme.kind() == Lexeme.Kind.STRING)
+        return lexemes.filter(lexeme -> lexeme.isName() || lexeme.kind() == Lexeme.Kind.STRING)
                 .map(lexeme -> lexeme.value().toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
     }

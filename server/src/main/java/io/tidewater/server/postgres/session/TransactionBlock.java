@@ -1,14 +1,12 @@
 package io.tidewater.server.postgres.session;
 
 import io.tidewater.core.Cut;
-import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.server.postgres.wire.SqlState;
-import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,9 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,6 @@ package io.tidewater.server.postgres.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import java.util.List;
