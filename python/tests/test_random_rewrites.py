@@ -3,12 +3,16 @@
 TIDEWATER_SEEDS=1000:5000 runs other seeds.
 """
 
+import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterator
+from decimal import Decimal
 
+import asyncpg
 import psycopg
 import pytest
 from conftest import Cluster
+from psycopg.types.json import Jsonb
 from random_rewrites import COLUMNS, RandomRewrites, definitions, rows_of
 from test_postgres_dialect import RefusedError, ask, checked, port, real
 from test_random_queries import SEEDS, PlainDuck, Rows, by_client, by_wire, compare
@@ -147,3 +151,47 @@ def test_expected_failure_to_keep_the_escapes_of_json(postgres: psycopg.Connecti
     """A known issue: the value is the same, but DuckDB spells it anew."""
     sql = r"""SELECT ('{"a": "\u00e9"}'::json -> 'a')::text"""
     assert (ask(postgres, sql).rows, ask(port, sql).rows) == ([[r'"\u00e9"']], [['"é"']])
+
+
+def test_exact_numbers_meet_floats_one_by_one(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    rows = "(1, 9007199254740993, 0.1, 0.1), (2, 9007199254740992, 16777217, 16777216), (3, 16777217, 0.5, 0.5)"
+    for each in postgres, port:
+        each.execute("CREATE TABLE rw_mixed (id integer, b bigint, m numeric(20,2), r real)")
+        each.execute(f"INSERT INTO rw_mixed VALUES {rows}")
+    conditions: list[tuple[str, list]] = [
+        ("m IN (r, 0.5)", []),
+        ("m NOT IN (0.5::real, 0.1)", []),
+        ("b IN (r, 9007199254740993, 7)", []),
+        ("b BETWEEN 0::float8 AND 9007199254740992", []),
+        ("m = ANY(%s::real[])", [[0.1, 0.5]]),
+        ("r = ANY(%s::numeric[])", [[Decimal("0.1"), Decimal("0.5")]]),
+        ("r <> ALL(%s)", [[Decimal("0.1")]]),
+        ("r = ANY(%s)", [[16777217, 1]]),
+        ("r IN (%s, %s)", [Decimal("0.1"), Decimal("0.5")]),
+    ]
+    for condition, values in conditions:
+        sql = f"SELECT id FROM rw_mixed WHERE {condition} ORDER BY 1"
+        assert port.execute(sql, values).fetchall() == postgres.execute(sql, values).fetchall(), condition
+
+
+def test_a_decimal_can_be_set_to_its_product_with_null(port: psycopg.Connection) -> None:
+    port.execute("CREATE TABLE rw_prices (id integer PRIMARY KEY, m numeric(9,2)) WITH (partitions = 1)")
+    port.execute("INSERT INTO rw_prices VALUES (1, 2.5)")
+
+    async def update() -> None:
+        connection = await asyncpg.connect(f"postgresql://tidewater@{port.info.host}:{port.info.port}/tidewater")
+        await connection.execute("UPDATE rw_prices SET m = m * $1", None)
+        await connection.close()
+
+    asyncio.run(update())
+    assert port.execute("SELECT m FROM rw_prices").fetchall() == [(None,)]
+
+
+def test_expected_failure_to_respell_a_jsonb_parameter(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    """A known issue: in a column of text, it keeps the spelling in which it was sent."""
+    found = []
+    for each in postgres, port:
+        each.execute("CREATE TABLE rw_notes (note text)")
+        each.execute("INSERT INTO rw_notes VALUES (%s)", [Jsonb({"b": 1, "a": 2})])
+        found += ask(each, "SELECT note FROM rw_notes").rows
+    assert found == [['{"a": 2, "b": 1}'], ['{"b": 1, "a": 2}']]

@@ -128,13 +128,22 @@ public final class ScaledText {
         return parts;
     }
 
-    /** The same value, of any type, but such text is spelled without its exponent. It is for SQL that is not planned. */
-    public static Expr plainIfText(Expr value) {
+    /** The same value, of any type, but such text is spelled without its exponent.  */
+    static Expr plainIfText(Expr value) {
         return Operator.CASE.of(isText(value), plain(value), value);
+    }
+
+    /** The same for a result's column, in SQL that is not planned. It may be a bare NULL, to whose type nothing can be cast. */
+    public static Expr plainInResult(Expr column) {
+        return Operator.CASE.of(isText(column), plain(column, Operator.COALESCE.of(column, Literal.of(""))), column);
     }
 
     /** For TEXT or JSON, whose type it keeps. */
     static Expr plain(Expr value) {
+        return plain(value, value);
+    }
+
+    private static Expr plain(Expr value, Expr model) {
         Expr text = Expr.Cast.of(value, "TEXT");
         Expr bare = Call.of("replace", text, Literal.of("_"), Literal.of(""));
         Expr digits = part(bare, MARGIN + "\\2\\3" + MARGIN);
@@ -151,7 +160,7 @@ public final class ScaledText {
         Expr trimmed = Call.of("regexp_replace", number, Literal.of("^0*(\\d+\\.\\d+?)0*$"), Literal.of("\\1"));
         Expr whole = Call.of("concat", part(bare, "\\1"), trimmed, part(bare, "\\5"));
         return Operator.CASE.of(
-                Call.of("regexp_full_match", text, Literal.of(IN_SQL)), Call.of("cast_to_type", whole, value), value);
+                Call.of("regexp_full_match", text, Literal.of(IN_SQL)), Call.of("cast_to_type", whole, model), value);
     }
 
     private static Expr part(Expr text, String groups) {

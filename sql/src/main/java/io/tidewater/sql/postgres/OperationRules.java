@@ -36,7 +36,7 @@ final class OperationRules {
             case EQUAL, NOT_EQUAL, LESS, AT_MOST, GREATER, AT_LEAST ->
                 compare(operator, operands.getFirst(), operands.getLast());
             case BETWEEN ->
-                operands.getFirst().fields().isEmpty()
+                operands.getFirst().fields().isEmpty() && !meetsFloat(operands)
                         ? terms.operation(operator, comparable(operands))
                         : all(
                                 Operator.AND,
@@ -143,6 +143,20 @@ final class OperationRules {
         boolean areRows = !value.fields().isEmpty()
                 && list.stream()
                         .allMatch(row -> row.fields().size() == value.fields().size());
+        if (list.size() > 1 && meetsFloat(operands)) {
+            return amongFloats(operator, value, list);
+        }
+        // See UnrolledStatement: this is an array, whose elements keep their type.
+        if (list.size() > 1
+                && list.getFirst().expr().contains(Expr.Parameter.class::isInstance)
+                && list.getFirst().expr().equals(list.get(1).expr())
+                && value.kind() == TypeKind.FLOAT4) {
+            return among(
+                    operator,
+                    Stream.concat(Stream.of(terms.cast(value, "DOUBLE")), list.stream())
+                            .toList(),
+                    isFilter);
+        }
         // A list's constants take a REAL's type, but each of its columns is compared by itself.
         if (list.size() > 1 && value.kind() == TypeKind.FLOAT4 && list.stream().anyMatch(Term::namesColumn)) {
             List<Term> tests = list.stream().collect(Collectors.partitioningBy(Term::namesColumn)).values().stream()
@@ -192,6 +206,42 @@ final class OperationRules {
                     all(Operator.OR, tests),
                     terms.operation(Operator.IN, operands));
         }
+        return operator == Operator.IN ? any : terms.operation(Operator.NOT, List.of(any));
+    }
+
+    /** Whether an exact number is compared with a float, among others. DuckDB would make floats of them all, and perhaps REALs. */
+    private boolean meetsFloat(List<Term> operands) {
+        return !terms.copiesOperands()
+                && operands.getFirst().kind().compareTo(TypeKind.NUMERIC) <= 0
+                && !operands.getFirst().traits().isVolatile()
+                && operands.stream().anyMatch(each -> each.kind() == TypeKind.FLOAT4 || each.kind() == TypeKind.FLOAT8);
+    }
+
+    /** Each item that names a column is compared by itself. Several others are first brought to one type. */
+    private Term amongFloats(Operator operator, Term value, List<Term> list) {
+        List<Term> constants = list.stream().filter(item -> !item.namesColumn()).toList();
+        List<Term> tests = new ArrayList<>();
+        list.stream()
+                .filter(item -> item.namesColumn() || constants.size() == 1)
+                .forEach(item -> tests.add(compare(Operator.EQUAL, value, item)));
+        if (constants.size() > 1) {
+            TypeKind common = Terms.common(constants);
+            List<Term> rest =
+                    Stream.concat(Stream.of(value), constants.stream()).toList();
+            tests.add(
+                    meetsFloat(rest)
+                            ? terms.operation(
+                                    Operator.IN,
+                                    Stream.concat(
+                                                    Stream.of(conversions.cast(value, "DOUBLE")),
+                                                    constants.stream()
+                                                            .map(item -> terms.cast(
+                                                                    conversions.cast(item, common.sqlType()),
+                                                                    "DOUBLE")))
+                                            .toList())
+                            : among(Operator.IN, rest, false));
+        }
+        Term any = all(Operator.OR, tests);
         return operator == Operator.IN ? any : terms.operation(Operator.NOT, List.of(any));
     }
 

@@ -30,7 +30,7 @@ final class InsertCasts {
         }
         // A result's column is converted outside the plan, and so without its guards.
         Expr checked = type.kind() == ColumnType.Kind.DECIMAL && value instanceof Expr.Positional
-                ? ScaledText.plainIfText(value)
+                ? ScaledText.plainInResult(value)
                 : value;
         if (type.kind() != ColumnType.Kind.DECIMAL
                 || type.scale() == 0

@@ -94,6 +94,9 @@ public record UnrolledStatement(
             StringBuilder elements = new StringBuilder(lexeme.value()).append(cast);
             if (array != null) {
                 flat.set(index, array.isEmpty() ? null : array.getFirst());
+                if (membership != null && unrollsNulls && mayRoundAsReals(array)) {
+                    elements.append(", ").append(lexeme.value()).append(cast);
+                }
                 for (int element = 1; element < array.size(); element++) {
                     flat.add(array.get(element));
                     oids.add(oids.get(index));
@@ -133,6 +136,19 @@ public record UnrolledStatement(
     private static boolean isWholeList(List<Lexeme> lexemes, int at) {
         boolean isLoop = is(lexemes, at - 3, "for") || (is(lexemes, at - 5, "for") && is(lexemes, at - 3, ","));
         return !isLoop && Stream.of("[", "|", ".").noneMatch(next -> is(lexemes, at + 1, next));
+    }
+
+    /**
+     * In PostgreSQL, a list's numbers are rounded to a REAL that they meet, and an array's are not. The first element is then named twice,
+     * which tells the translator so, and changes no answer in DuckDB's dialect.
+     */
+    private static boolean mayRoundAsReals(List<?> array) {
+        return array.stream()
+                .anyMatch(element -> element instanceof BigDecimal
+                        || (array.size() > 1
+                                && (element instanceof Long || element instanceof Integer)
+                                && element instanceof Number whole
+                                && (long) whole.floatValue() != whole.longValue()));
     }
 
     /** Each decimal has a type of its own. */
