@@ -280,6 +280,9 @@ final class Sequencer {
     /** For a generation that this leader has not seen raised. A fence did that, or else the generation's first batch. */
     private static boolean isRaisedDurably(Leadership leadership, Writer writer, String name) {
         Replica replica = leadership.partition.replica;
+        if (!replica.findsAll()) {
+            return false;
+        }
         ProducerStateEntry producer = writer.producer;
         long record = replica.findFence(name, producer.generation())
                 .orElseGet(() -> replica.findBatch(
@@ -370,10 +373,19 @@ final class Sequencer {
             report.accept(token(leadership, covering).asCovering());
         } else {
             OptionalLong found = replica.findBatch(request.producer(), request.sequence());
-            report.accept(
-                    found.isPresent()
-                            ? token(leadership, replica.mark(found.getAsLong()).position())
-                            : token(leadership, replica.basePosition()).asCovering());
+            if (found.isPresent()) {
+                report.accept(token(leadership, replica.mark(found.getAsLong()).position()));
+            } else if (replica.findsAll()) {
+                report.accept(token(leadership, replica.basePosition()).asCovering());
+            } else if (covering <= replica.durablePosition()) {
+                report.accept(token(leadership, covering).asCovering());
+            } else {
+                call.refuse(Problem.of(
+                                ErrorCode.UNAVAILABLE,
+                                "The batch is written, but its leader started on a full disk and cannot say where until later batches are durable")
+                        .withOutcome(Outcome.UNKNOWN)
+                        .withRetryAfterMillis(LogTiming.PING_MILLIS));
+            }
         }
     }
 

@@ -188,9 +188,14 @@ public final class Replica {
         return partitionState.producers.copyOf(name);
     }
 
-    /** The number of a batch's record. If the batch is written and there is none, it lies before the base. */
+    /** The number of a batch's record. If the batch is written and there is none, it lies before the base, provided that it {@link #findsAll}. */
     public OptionalLong findBatch(String producer, long sequence) {
         return ProducerRecords.find(wal, this, LogRecord.Kind.ROWS, new LogRecord.Origin(producer, sequence, 0, 0));
+    }
+
+    /** False for a while after a replay on a full disk. */
+    public boolean findsAll() {
+        return wal.keys().isComplete();
     }
 
     /** Likewise for the fence that raised a producer to a generation. */

@@ -1,5 +1,6 @@
 package io.tidewater.log.wal;
 
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyIndex {
     private static final int NUMBER_BITS = 40;
     private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
+    private static final int NO_SEGMENT = Integer.MIN_VALUE;
     private static final int HEAD_BYTES = 8;
     private static final int MAX_BUCKET_BYTES = 4 << 10;
 
@@ -44,6 +46,9 @@ public final class KeyIndex {
 
     /** How many entries each bucket of the newest table has. Kept apart, so that an addition only stores to the table. */
     private final int[] counts;
+
+    /** The last segment of a table that had room nowhere, while that segment is in the log. */
+    private int lostThroughSegment = NO_SEGMENT;
 
     /** The size is rounded down to a power of two. */
     KeyIndex(ScratchFile file, int tableBytes) {
@@ -87,8 +92,14 @@ public final class KeyIndex {
         return OptionalLong.empty();
     }
 
+    /** Whether a record that is not found is sure not to be in the log. */
+    public boolean isComplete() {
+        return lostThroughSegment == NO_SEGMENT;
+    }
+
     /** Forgets the full tables whose records all lay in or before the segment. */
     void trimThrough(int segment) {
+        lostThroughSegment = lostThroughSegment <= segment ? NO_SEGMENT : lostThroughSegment;
         int fileSlots = usedSlots.length();
         while (tables.size() > 1 && tables.getFirst().lastSegment <= segment) {
             Table table = tables.removeFirst();
@@ -101,7 +112,10 @@ public final class KeyIndex {
         }
     }
 
-    /** A table that finds the disk full stays in memory. Few can follow it, since the log then takes no more rows. */
+    /**
+     * A table that finds the disk full stays in memory. Few can follow it, since the log then takes no more rows. But a replay can bring
+     * more than the heap holds, and the oldest are then given up.
+     */
     private void startTable() {
         ByteBuffer free = null;
         if (!tables.isEmpty()) {
@@ -117,11 +131,24 @@ public final class KeyIndex {
                 usedSlots.set(full.slot);
                 full.bytes = null;
                 free = bytes;
+            } else {
+                free = giveUpOldest();
             }
         }
         Table next = new Table();
         next.bytes = free == null ? ByteBuffer.allocate(tableBytes) : free;
         tables.addLast(next);
+    }
+
+    /** Returns its buffer, or null if those in memory still have room. */
+    private @Nullable ByteBuffer giveUpOldest() {
+        List<Table> held = tables.stream().filter(table -> table.bytes != null).toList();
+        if ((long) held.size() * tableBytes <= file.spareHeapBytes()) {
+            return null;
+        }
+        tables.remove(held.getFirst());
+        lostThroughSegment = Math.max(lostThroughSegment, held.getFirst().lastSegment);
+        return held.getFirst().bytes;
     }
 
     private ByteBuffer load(Table table, int bucket, ByteBuffer entries) {

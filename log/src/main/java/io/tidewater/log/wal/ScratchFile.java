@@ -11,4 +11,9 @@ public interface ScratchFile {
     void read(long offset, ByteBuffer target);
 
     void truncate(long sizeBytes);
+
+    /** How much of what it has refused may stay on the heap instead. */
+    default long spareHeapBytes() {
+        return 16 << 20;
+    }
 }

@@ -1,5 +1,8 @@
 package io.tidewater.log.sim;
 
+import io.tidewater.core.Problem;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Level;
@@ -42,5 +45,34 @@ class OldBatchesTest {
             assertThat(reply.value().level()).isEqualTo(Level.REPLICATED);
             assertThat(reply.value().token().marks().getFirst().position()).isEqualTo(positions.get(at));
         });
+    }
+
+    @Test
+    void anIndexThatHadRoomNowhereRefusesUntilItsAnswerIsSure() {
+        Scene scene = new Scene(1);
+        scene.lake.down = true;
+        scene.world.nodes.forEach(node -> node.disk.refusesScratch = true);
+        Write first = scene.world.promises.newWrite(0, "p", 0, 1);
+        long position = scene.write(first, Level.REPLICATED).value().position();
+        for (int sequence = 1; sequence < BATCHES; sequence++) {
+            scene.write(scene.world.promises.newWrite(0, "p", sequence, 1), Level.REPLICATED);
+        }
+
+        Problem refusal = statusOf(first, scene).problem();
+        assertThat(refusal).isNotNull();
+        assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(refusal.outcome()).isEqualTo(Outcome.UNKNOWN);
+
+        scene.lake.down = false;
+        scene.until(() -> scene.world.leader(0).log().load().backlogBytes() == 0);
+        Reply<WriteStatus> reply = statusOf(first, scene);
+        assertThat(reply.problem()).isNull();
+        WriteStatus status = reply.value();
+        assertThat(status.level()).isEqualTo(Level.DURABLE);
+        assertThat(status.token().marks().getFirst().position()).isGreaterThanOrEqualTo(position);
+    }
+
+    private static Reply<WriteStatus> statusOf(Write write, Scene scene) {
+        return scene.ask(listener -> scene.requests.status(scene.world.leader(0), write, 0, listener));
     }
 }

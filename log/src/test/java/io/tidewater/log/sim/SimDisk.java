@@ -21,6 +21,9 @@ public final class SimDisk implements Disk {
 
     public boolean full;
 
+    /** While this is set, the scratch file takes nothing, and nor does the heap in its place. */
+    public boolean refusesScratch;
+
     /** What other files leave of the disk. As on a real one, the log leaves a part of it for sealing. */
     public long capacityBytes = Long.MAX_VALUE;
 
@@ -51,11 +54,16 @@ public final class SimDisk implements Disk {
 
             @Override
             public boolean write(long offset, ByteBuffer source) {
-                if (!full) {
+                if (!full && !refusesScratch) {
                     truncate(Math.max(bytes.length, offset + source.remaining()));
                     source.get(bytes, (int) offset, source.remaining());
                 }
-                return !full;
+                return !full && !refusesScratch;
+            }
+
+            @Override
+            public long spareHeapBytes() {
+                return refusesScratch ? 0 : ScratchFile.super.spareHeapBytes();
             }
 
             @Override
