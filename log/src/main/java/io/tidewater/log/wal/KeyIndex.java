@@ -1,10 +1,10 @@
 package io.tidewater.log.wal;
 
-import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;

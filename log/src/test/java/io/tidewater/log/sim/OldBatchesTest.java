@@ -1,11 +1,11 @@
 package io.tidewater.log.sim;
 
-import io.tidewater.core.Problem;
-import io.tidewater.core.Outcome;
-import io.tidewater.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.sim.Requests.Reply;
 import java.util.ArrayList;
