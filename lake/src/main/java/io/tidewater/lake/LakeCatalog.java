@@ -23,7 +23,7 @@ import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.ErasureCondition;
 import io.tidewater.spi.lake.KeyPlaces;
 import io.tidewater.spi.lake.TableVersion;
-import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Erasure;
 import io.tidewater.spi.table.TableDefinition;
@@ -60,12 +60,12 @@ final class LakeCatalog implements Catalog {
             Threads threads,
             Supplier<OptionalLong> clock,
             Cluster cluster,
-            Peers peers,
+            NodeContext node,
             LakeEdits.Writing writing) {
-        this.edits = new LakeEdits(peers, cluster, this, versions, roles, threads, writing);
+        this.edits = new LakeEdits(node.peers(), cluster, this, versions, roles, threads, writing);
         this.cluster = cluster;
         this.clock = clock;
-        this.directories = new KeyDirectories(versions.store().objects());
+        this.directories = new KeyDirectories(versions.store().objects(), node.memory());
         this.versions = versions;
         this.roles = roles;
         this.threads = threads;

@@ -33,6 +33,7 @@ import io.tidewater.lake.upkeep.DroppedTableCleaner;
 import io.tidewater.lake.upkeep.ErasingMerge;
 import io.tidewater.lake.upkeep.KeyProbe;
 import io.tidewater.lake.upkeep.MergeWorker;
+import io.tidewater.lake.upkeep.RunningWrites;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
@@ -136,6 +137,7 @@ public final class LakePart implements AutoCloseable {
         this.leaseStore = new ReaderLeaseStore(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, cache, uploader);
         ClusterClock.serve(node.peers());
+        RunningWrites writes = new RunningWrites();
         this.mergeWorker = new MergeWorker(
                 node,
                 cache,
@@ -143,8 +145,9 @@ public final class LakePart implements AutoCloseable {
                 uploader,
                 settings,
                 threads,
+                writes,
                 sealWriter::isBehind);
-        this.probe = new KeyProbe(parquet, cache.at(ObjectStore.Priority.BACKGROUND));
+        this.probe = new KeyProbe(parquet, cache.at(ObjectStore.Priority.BACKGROUND), writes);
         this.roles = new TableRoles(
                 new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads), probe);
         this.cleaner = new DroppedTableCleaner(node, cluster, store, settings, threads);
@@ -154,7 +157,7 @@ public final class LakePart implements AutoCloseable {
                 threads,
                 () -> ClusterClock.nowMillis(node.peers(), cluster),
                 cluster,
-                node.peers(),
+                node,
                 new LakeEdits.Writing(parquet, uploader, settings.targetFileBytes()));
         this.durableTables = new StoredTables(cluster, node, versions, settings, cleaner::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
@@ -221,7 +224,7 @@ public final class LakePart implements AutoCloseable {
     }
 
     public Scrubbing scrubbing() {
-        return new LakeScrubbing(node.directory(), versions, roles, mergeWorker);
+        return new LakeScrubbing(node.directory(), versions, roles, probe.writes());
     }
 
     /** See {@link StoredTables#requireRewritesOf}. It blocks. */

@@ -6,7 +6,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.format.ObjectKeys;
-import io.tidewater.lake.upkeep.MergeWorker;
+import io.tidewater.lake.upkeep.RunningWrites;
 import io.tidewater.spi.lake.CopyNote;
 import io.tidewater.spi.lake.Scrubbing;
 import io.tidewater.spi.objects.ObjectStore;
@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The {@link Scrubbing} that the rest of the node sees. */
-record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles, MergeWorker merges)
+record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles, RunningWrites writes)
         implements Scrubbing {
     private static final long TIMEOUT_MILLIS = 10_000;
 
@@ -83,7 +83,7 @@ record LakeScrubbing(Path nodeDirectory, NodeCatalog versions, TableRoles roles,
 
     @Override
     public CompletableFuture<?> whenMergesEnd() {
-        return merges.whenIdle();
+        return writes.whenEnded();
     }
 
     @Override

@@ -264,6 +264,7 @@ final class TableRoles implements AutoCloseable {
                 services.threads());
         CommitterTerm duty = new CommitterTerm(
                 tableId,
+                placement.committerTerm(),
                 node,
                 services.cluster(),
                 services.catalog(),

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.piece.Piece;
@@ -12,6 +14,7 @@ import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.view.ViewKind;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -46,6 +49,8 @@ class LayersTest {
 
     private final List<Cut> cuts = new ArrayList<>();
     private final AtomicLong fetchedBytes = new AtomicLong();
+    private final AtomicLong refusedPieces = new AtomicLong();
+    private volatile long mostPieceBytes = Long.MAX_VALUE;
     private Random random = new Random(1);
     private StageCluster cluster;
     private TableModel table;
@@ -71,6 +76,15 @@ class LayersTest {
                     public byte[] getRange(String key, long offset, int length, Deadline deadline) {
                         fetchedBytes.addAndGet(length);
                         return super.getRange(key, offset, length, deadline);
+                    }
+
+                    @Override
+                    public void putFile(String key, CheckedFile file, Deadline deadline) {
+                        if (file.sizeBytes() > mostPieceBytes) {
+                            refusedPieces.incrementAndGet();
+                            throw new TidewaterException(ErrorCode.TOO_LARGE, "No room for so large a piece");
+                        }
+                        super.putFile(key, file, deadline);
                     }
                 },
                 Map.of("view.fold_interval", foldInterval));
@@ -132,6 +146,50 @@ class LayersTest {
         cluster.awaitSaved(MINUTES_STORAGE, INDEX_STORAGE);
         check(Readings.PER_MINUTE, table.cut());
         assertThat(table.queriedRows).hasValue(0);
+    }
+
+    @Test
+    void aDayThatDoesNotFitIsMadeInHalves_whoseMergeIsNotTriedForEver() {
+        start(0);
+        mostPieceBytes = 40_000;
+        writeMonths(1, 2_000);
+        table.seal();
+        table.seal();
+        define(List.of(Readings.PER_MINUTE), List.of(Readings.INDEX));
+        cluster.awaitCaughtUp(Readings.PER_MINUTE.id());
+        cluster.awaitCaughtUp(Readings.INDEX.id());
+        cluster.awaitSaved(MINUTES_STORAGE, INDEX_STORAGE);
+
+        assertThat(refusedPieces).hasPositiveValue();
+        assertThat(cluster.manifest(MINUTES_STORAGE).allPieces()).hasSizeBetween(2, 64);
+        check(Readings.PER_MINUTE, table.cut());
+        checkSearch("NOT absent", table.cut());
+        assertThat(table.queriedRows).hasValue(0);
+        assertThat(failingWork()).isEmpty();
+    }
+
+    @Test
+    void aRowThatNeverFitsIsShownAsAFailure() {
+        start(0);
+        mostPieceBytes = 0;
+        writeMonths(1, 20);
+        table.seal();
+        table.seal();
+        define(List.of(Readings.PER_MINUTE), List.of());
+
+        StageCluster.await(
+                "it is shown",
+                () -> failingWork()
+                        .contains("Making the layers of a view or search index: No room for so large a piece"));
+        define(List.of(), List.of());
+        StageCluster.await("it is shown no more", () -> failingWork().isEmpty());
+    }
+
+    private List<String> failingWork() {
+        return cluster.running().stream()
+                .flatMap(id -> cluster.node(id).loopback().context().background().failing().stream())
+                .map(failing -> failing.work() + ": " + failing.error())
+                .toList();
     }
 
     @Test

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Bloom filter of the keys in a file that is not ordered by them, and whose bounds therefore say little. Each key sets six bits of one
- * word. It is stored in the footer, so the hash of a key must never change.
+ * word. It is stored in the footer, so the hash of a key must never change. {@link StoredKeys} reads it.
  */
 final class FileKeys {
     /** Enough for about 200,000 keys. */
@@ -21,22 +21,7 @@ final class FileKeys {
     /** Beyond this it passes a quarter of them, and is not worth reading. */
     private static final double MAX_FILL = 0.8;
 
-    private final long[] words;
-
-    FileKeys() {
-        this(new long[MAX_WORDS]);
-    }
-
-    private FileKeys(long[] words) {
-        this.words = words;
-    }
-
-    static FileKeys parse(String text) {
-        ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(text));
-        long[] words = new long[bytes.remaining() / Long.BYTES];
-        bytes.asLongBuffer().get(words);
-        return new FileKeys(words);
-    }
+    private final long[] words = new long[MAX_WORDS];
 
     /** Adds the keys of the rows {@code order[from..to)}. */
     void add(ColumnValues keys, int[] order, int from, int to) {
@@ -44,25 +29,20 @@ final class FileKeys {
         for (int place = from; place < to; place++) {
             long word = keys.words[order[place]];
             if (!keys.nulls[order[place]]) {
-                long hash = hashOf(isBinary ? keys.hashOf(word) : word);
-                words[wordOf(hash)] |= bitsOf(hash);
+                long key = isBinary ? keys.hashOf(word) : word;
+                words[wordOf(key, words.length)] |= bitsOf(hashOf(key));
             }
         }
     }
 
-    /** @param keys whole numbers, or of other values their {@link ColumnValues#hashOf} */
-    boolean mayHaveAny(long[] keys) {
-        for (long key : keys) {
-            long hash = hashOf(key);
-            if ((bitsOf(hash) & ~words[wordOf(hash)]) == 0) {
-                return true;
-            }
-        }
-        return false;
+    /** @param key a whole number, or of another value its {@link ColumnValues#hashOf} */
+    static int wordOf(long key, int wordCount) {
+        return (int) (hashOf(key) >>> (6 * BITS_PER_KEY)) & (wordCount - 1);
     }
 
-    int sizeBytes() {
-        return words.length * Long.BYTES;
+    /** @param word the one at {@link #wordOf} */
+    static boolean mayBeIn(long word, long key) {
+        return (bitsOf(hashOf(key)) & ~word) == 0;
     }
 
     /** Null if there are too many keys. */
@@ -90,10 +70,6 @@ final class FileKeys {
     private static long hashOf(long key) {
         long hash = KeyFilter.mix(0, key);
         return hash ^ hash >>> 32;
-    }
-
-    private int wordOf(long hash) {
-        return (int) (hash >>> (6 * BITS_PER_KEY)) & (words.length - 1);
     }
 
     private static long bitsOf(long hash) {

@@ -59,7 +59,7 @@ public final class FileRead {
         int named = namedColumn == null ? -1 : footer.indexOf(namedColumn.fieldId());
         List<Footer.Group> groups = new ArrayList<>();
         List<Piece> indexes = new ArrayList<>();
-        for (Footer.Group group : footer.mayHaveKeysOf(filter) ? footer.groups : List.<Footer.Group>of()) {
+        for (Footer.Group group : footer.mayHaveKeysOf(file, filter) ? footer.groups : List.<Footer.Group>of()) {
             if (footer.mayMatch(
                     filter, group, column -> group.chunks.get(column).extent())) {
                 groups.add(group);

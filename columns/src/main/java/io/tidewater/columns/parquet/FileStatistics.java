@@ -36,7 +36,7 @@ public final class FileStatistics {
 
     /** The rows in the pages that a {@link FileRead} would decode. */
     public static long rowsInPages(FileSource file, Footer footer, RowFilter filter) throws IOException {
-        if (!footer.mayHaveKeysOf(filter)) {
+        if (!footer.mayHaveKeysOf(file, filter)) {
             return 0;
         }
         long rows = 0;

@@ -16,13 +16,14 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
@@ -45,6 +46,11 @@ public final class Footer {
     private static final int MAX_TAIL_BYTES = 256 << 10;
     /** A footer and its page indexes mostly take under a hundredth of their file. */
     private static final int TAIL_DIVISOR = 32;
+
+    /** Its bytes, and the objects that Thrift and this class make of them. */
+    private static final int PARSED_COPIES = 12;
+
+    private static final int VERIFY_BYTES = 64 << 10;
 
     /** One column of one row group. */
     record Chunk(
@@ -105,8 +111,7 @@ public final class Footer {
     private final long firstRow;
 
     private final boolean whole;
-    private final int keyFieldId;
-    private final @Nullable FileKeys keys;
+    private final @Nullable StoredKeys keys;
 
     private Footer(Footer all, int fromGroup, int toGroup) {
         columns = all.columns;
@@ -114,20 +119,14 @@ public final class Footer {
         sizeBytes = all.sizeBytes;
         firstRow = rowsIn(all.groups.subList(0, fromGroup));
         whole = false;
-        keyFieldId = all.keyFieldId;
         keys = all.keys;
     }
 
-    private Footer(FileMetaData metadata, long sizeBytes) {
+    private Footer(FileMetaData metadata, long sizeBytes, @Nullable StoredKeys keys) {
+        this.keys = keys;
         this.sizeBytes = sizeBytes;
         firstRow = 0;
         whole = true;
-        List<String> keyText = metadata.getKey_value_metadata().stream()
-                .filter(entry -> entry.getKey().equals(KEYS_KEY))
-                .flatMap(entry -> Stream.of(entry.getValue().split(" ", -1)))
-                .toList();
-        keyFieldId = keyText.isEmpty() ? 0 : Integer.parseInt(keyText.getFirst());
-        keys = keyText.isEmpty() ? null : FileKeys.parse(keyText.getLast());
         columns = metadata.getSchema().stream()
                 .skip(1)
                 .map(PhysicalType::columnOf)
@@ -141,13 +140,39 @@ public final class Footer {
     }
 
     public static Footer read(FileSource file) throws IOException {
+        fetch(file);
+        return parse(file);
+    }
+
+    /** Brings the footer to the disk, and returns about how much heap {@link #parse} will take at its peak. */
+    public static long fetch(FileSource file) throws IOException {
         long size = file.sizeBytes();
         file.fetch(List.of(new Piece(size - tailBytes(size), tailBytes(size))));
-        FileMetaData metadata = Util.readFileMetaData(readVerified(file, true));
+        Piece footer = placeIn(file);
+        if (footer.length() + 12 > tailBytes(size)) {
+            file.fetch(List.of(new Piece(footer.offset() - 4, footer.length() + 12)));
+        }
+        return PARSED_COPIES * footer.length();
+    }
+
+    /** It must just have been {@linkplain #fetch fetched}. */
+    public static Footer parse(FileSource file) throws IOException {
+        Piece footer = placeIn(file);
+        int length = (int) footer.length();
+        // The footer's checksum stands just before it, where other readers do not look.
+        Bytes bytes = file.read(new Piece(footer.offset() - 4, length + 4L), new Bytes());
+        PageDecoder.verify(bytes.readInt() == Bytes.checksum(bytes.array, 4, length));
+        FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(bytes.array, 4, length));
         if (!WRITER.equals(metadata.getCreated_by())) {
             throw new IOException("The file was written by %s, and not %s".formatted(metadata.getCreated_by(), WRITER));
         }
-        return new Footer(metadata, size);
+        StoredKeys keys = null;
+        for (KeyValue note : metadata.getKey_value_metadata()) {
+            if (note.getKey().equals(KEYS_KEY)) {
+                keys = new StoredKeys(note.getValue(), bytes.array, footer.offset() - 4);
+            }
+        }
+        return new Footer(metadata, file.sizeBytes(), keys);
     }
 
     /** A small file comes whole, since its pages would otherwise take a second round trip. */
@@ -156,8 +181,10 @@ public final class Footer {
     }
 
     /** False if the filter names keys, and the file is known to have none of them. */
-    public boolean mayHaveKeysOf(RowFilter filter) {
-        return keys == null || !filter.namesValuesOf(keyFieldId) || keys.mayHaveAny(filter.hashesOf(keyFieldId));
+    public boolean mayHaveKeysOf(FileSource file, RowFilter filter) throws IOException {
+        return keys == null
+                || !filter.namesValuesOf(keys.fieldId())
+                || keys.mayHaveAny(file, filter.hashesOf(keys.fieldId()));
     }
 
     /** The same file with only the row groups that start in this range of its bytes. */
@@ -198,18 +225,12 @@ public final class Footer {
         return groups.stream().mapToLong(group -> group.rows).sum();
     }
 
-    /** The footer's checksum stands just before it, where other readers do not look. */
-    private static ByteArrayInputStream readVerified(FileSource file, boolean fetchRest) throws IOException {
+    private static Piece placeIn(FileSource file) throws IOException {
         long size = file.sizeBytes();
         Bytes bytes = file.read(new Piece(size - 8, 8), new Bytes());
         int length = bytes.readInt();
         PageDecoder.verify(bytes.readInt() == MAGIC && length >= 0 && length <= size - 16);
-        Piece footer = new Piece(size - 12 - length, length + 4L);
-        if (fetchRest && length + 12 > tailBytes(size)) {
-            file.fetch(List.of(footer));
-        }
-        PageDecoder.verify(file.read(footer, bytes).readInt() == Bytes.checksum(bytes.array, 4, length));
-        return new ByteArrayInputStream(bytes.array, 4, length);
+        return new Piece(size - 8 - length, length);
     }
 
     /**
@@ -217,19 +238,33 @@ public final class Footer {
      * No row group is skipped: a statement need not have the scan's filters, and DuckDB need not prune by those that it has.
      */
     public void verify(FileSource file, Collection<Integer> fieldIds) throws IOException {
-        readVerified(file, false);
         Bytes buffer = new Bytes();
+        Piece footer = placeIn(file);
+        verify(
+                file,
+                footer,
+                file.read(new Piece(footer.offset() - 4, 4), buffer).readInt(),
+                buffer);
         PageDecoder.verify(file.read(new Piece(0, 4), buffer).readInt() == MAGIC);
         for (Group group : groups) {
-            readVerified(file, group.indexBytes(), group.indexChecksum, buffer);
+            verify(file, group.indexBytes(), group.indexChecksum, buffer);
             for (int column : fieldIds.stream()
                     .map(this::indexOf)
                     .filter(index -> index >= 0)
                     .toList()) {
                 Chunk chunk = group.chunks.get(column);
-                readVerified(file, chunk.bytes(), chunk.checksum(), buffer);
+                verify(file, chunk.bytes(), chunk.checksum(), buffer);
             }
         }
+    }
+
+    private static void verify(FileSource file, Piece piece, int checksum, Bytes buffer) throws IOException {
+        CRC32 crc = new CRC32();
+        for (long done = 0; done < piece.length(); done += VERIFY_BYTES) {
+            int length = (int) Math.min(VERIFY_BYTES, piece.length() - done);
+            crc.update(file.read(new Piece(piece.offset() + done, length), buffer).array, 0, length);
+        }
+        PageDecoder.verify((int) crc.getValue() == checksum);
     }
 
     /** Checks every byte of a local file. */
@@ -275,7 +310,7 @@ public final class Footer {
 
     /** About how much heap this takes once every page index has been read. */
     public int weightBytes() {
-        return 1_000 + (keys == null ? 0 : keys.sizeBytes()) + groups.size() * (columns.size() * 700 + 5_000);
+        return 1_000 + (keys == null ? 0 : keys.weightBytes()) + groups.size() * (columns.size() * 700 + 5_000);
     }
 
     /** Whether rows of the group whose columns have these extents may meet a filter. A field that the file lacks is all null. */

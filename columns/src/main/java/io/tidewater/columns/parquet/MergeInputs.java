@@ -6,6 +6,8 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.SpareMemory;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +21,9 @@ import org.apache.parquet.format.Encoding;
 final class MergeInputs implements AutoCloseable {
     /** Their footers stay on the heap, at some hundred bytes for each column of each row group. */
     private static final int MAX_CHUNKS = 2 * OutputFile.MAX_CHUNKS;
+
+    /** Only seals of 0.6.0 and earlier made footers that take more. */
+    private static final long USUAL_PARSING_BYTES = 32 << 20;
 
     /** As it is stored, as it is loaded, and the room that it grows into. */
     private static final int COLUMN_COPIES = 3;
@@ -37,16 +42,28 @@ final class MergeInputs implements AutoCloseable {
     /** Those that some file leaves out. */
     private final BitSet lacked = new BitSet();
 
+    private final MemoryPool pool;
+    private final SpareMemory memory;
+    private long footerBytes;
     private long chunkCount;
 
-    MergeInputs(TableDefinition table) {
+    /** @param pool counts the footers, which {@link #requireRoom} bounds */
+    MergeInputs(TableDefinition table, MemoryPool pool) {
+        this.pool = pool;
+        this.memory = pool.newSpare();
         this.table = table;
     }
 
     void add(Path path) throws IOException {
         FileSource file = new FileSource(path);
         files.add(file);
-        Footer footer = Footer.read(file);
+        long parsingBytes = Footer.fetch(file);
+        if (parsingBytes > USUAL_PARSING_BYTES) {
+            pool.requireFreeHeap(parsingBytes);
+        }
+        Footer footer = Footer.parse(file);
+        memory.take(footer.weightBytes());
+        footerBytes += footer.weightBytes();
         BitSet own = new BitSet();
         footer.columns.forEach(column -> own.set(column.fieldId()));
         table.schema().columns().stream()
@@ -196,6 +213,8 @@ final class MergeInputs implements AutoCloseable {
 
     @Override
     public void close() {
+        memory.giveBack(footerBytes);
+        footerBytes = 0;
         decoder.close();
         files.forEach(FileSource::close);
     }

@@ -17,6 +17,7 @@ import io.tidewater.spi.lake.Sorting;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.SpareMemory;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.BulkPacer;
@@ -67,6 +68,7 @@ public final class TableFiles implements ParquetFiles {
 
     private final Supplier<Path> newPath;
     private final MemoryPool pool;
+    private final SpareMemory probed;
     private final long sliceBytes;
 
     /** For large merges. Without one, nothing is paced or synced. */
@@ -84,6 +86,7 @@ public final class TableFiles implements ParquetFiles {
         this.pacer = pacer;
         this.newPath = newPath;
         this.pool = pool;
+        this.probed = pool.newSpare();
         this.sliceBytes = Math.min(pool.stepBytes(), MAX_SLICE_BYTES);
     }
 
@@ -153,11 +156,23 @@ public final class TableFiles implements ParquetFiles {
             TableDefinition table, DataFile file, List<ColumnFilter> filters, FileCache cache, Deadline deadline) {
         RowFilter filter = new RowFilter(table.keyColumn().stream().toList(), filters, List.of(), _ -> {});
         try (FileSource source = new FileSource(cache, file.key(), file.sizeBytes(), deadline)) {
-            return !filter.namesValuesOf(table.keyFieldId())
-                    || Footer.read(source).mayHaveKeysOf(filter);
+            return !filter.namesValuesOf(table.keyFieldId()) || probe(source).mayHaveKeysOf(source, filter);
         } catch (IOException e) {
             // The merge that follows fetches the file afresh.
             return true;
+        }
+    }
+
+    /** Many are fetched at once, and one at a time is parsed. Waiting in the pool's line would hold up the planning of merges. */
+    private Footer probe(FileSource source) throws IOException {
+        long parsingBytes = Footer.fetch(source);
+        synchronized (probed) {
+            probed.take(parsingBytes);
+            try {
+                return Footer.parse(source);
+            } finally {
+                probed.giveBack(parsingBytes);
+            }
         }
     }
 
@@ -206,7 +221,7 @@ public final class TableFiles implements ParquetFiles {
             Days days = firstPass(paths, how);
             while (days != null && !left.isEmpty()) {
                 Range range = left.pop();
-                try (MergeInputs inputs = new MergeInputs(table)) {
+                try (MergeInputs inputs = new MergeInputs(table, pool)) {
                     for (Path path : range.files()) {
                         inputs.add(path);
                     }
@@ -226,7 +241,7 @@ public final class TableFiles implements ParquetFiles {
             List<Path> current = paths;
             for (int round = 0; round < MAX_ROUGH_PASSES; round++) {
                 List<Path> temporary = round == 0 ? List.of() : current;
-                try (MergeInputs inputs = new MergeInputs(table)) {
+                try (MergeInputs inputs = new MergeInputs(table, pool)) {
                     for (Path path : current) {
                         inputs.add(path);
                         if (round == 0 && paths.size() > 2) {
@@ -274,7 +289,7 @@ public final class TableFiles implements ParquetFiles {
         }
 
         private @Nullable Days firstPass(List<Path> paths, Merge how) throws IOException {
-            try (MergeInputs inputs = new MergeInputs(table)) {
+            try (MergeInputs inputs = new MergeInputs(table, pool)) {
                 for (Path path : paths) {
                     inputs.add(path);
                     if (paths.size() > 2) {

@@ -155,10 +155,13 @@ final class Backfill implements Task.Step {
         List<DataFile> files = new ArrayList<>();
         eachFile(layer, slice.days(), version, files::add);
         long stepRows = kind.limits().backfillStepRows();
-        long jobRows = Math.clamp(
-                files.stream().mapToLong(DataFile::rowCount).sum() / workers.capacity() + 1,
-                stepRows / SMALLEST_JOB_DIVISOR,
-                Math.max(stepRows, FULL_PIECE_ROWS));
+        long rows = files.stream().mapToLong(DataFile::rowCount).sum();
+        long usualRows = Math.clamp(
+                rows / workers.capacity() + 1, stepRows / SMALLEST_JOB_DIVISOR, Math.max(stepRows, FULL_PIECE_ROWS));
+        long share = runs.shareOf(layer, slice);
+        long jobRows = Math.max(1, Math.min(rows, usualRows) * share / SliceRuns.FULL_SHARE);
+        // A row group cannot be divided among jobs, so their time grows too.
+        long jobMillis = PieceMaker.WORK_MILLIS * SliceRuns.FULL_SHARE / share;
         Map<Boolean, List<DataFile>> byFit = files.stream()
                 .sorted(Comparator.comparing(DataFile::writer))
                 .collect(Collectors.partitioningBy(file -> slice.days().encloses(Days.of(time, file))));
@@ -178,7 +181,8 @@ final class Backfill implements Task.Step {
                             version.floors(),
                             version.schemaVersion(),
                             job);
-                    jobs.add(workers.submit(
+                    jobs.add(workers.submitWithin(
+                                    jobMillis,
                                     SliceMaker.MAKE,
                                     whole,
                                     job.getFirst().file().writer())

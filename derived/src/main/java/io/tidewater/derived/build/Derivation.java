@@ -164,7 +164,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.sliceFolder = new SliceFolder(
                 this, maker, maintenance, sliceMaker, parts.node().background().pacer());
         this.saved = shared.saved();
-        this.runs = new SliceRuns(this, workers.waiting);
+        this.runs =
+                new SliceRuns(this, workers.waiting, parts.node().background().failureTracker(SliceRuns.WORK, tableId));
         SliceWorkers sliceWorkers = new SliceWorkers(parts, workers);
         this.slicePatcher = new SlicePatcher(kind, maker, shared, sliceMaker);
         this.bequest = new Bequest(this, maker, history, parts, sliceWorkers);
@@ -642,6 +643,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
                         merging,
                         collecting)
                 .forEach(Task::close);
+        runs.close();
         manifests.close();
         state.close();
     }

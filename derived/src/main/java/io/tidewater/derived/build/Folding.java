@@ -49,7 +49,7 @@ final class Folding implements Task.Step {
     private final long intervalMillis;
     private final long quietMillis;
 
-    /** The keys of pieces whose merge has failed for good. */
+    /** The keys of pieces whose merge has failed for good, or has not fitted. */
     private final Set<String> keptApart = ConcurrentHashMap.newKeySet();
 
     private long watchedSinceMillis;
@@ -267,13 +267,21 @@ final class Folding implements Task.Step {
             Layer layer, Slice slice, List<List<Manifest.Entry>> groups, long floorMicros, long keyVersion) {
         return fold(layer, groups, 0, floorMicros, keyVersion).thenApply(results -> {
             List<Manifest.Entry> pieces = new ArrayList<>(slice.pieces());
-            for (int at = 0; at < groups.size(); at++) {
-                List<Slice> merged = results.get(at).slices();
-                if (merged == null) {
-                    keptApart.add(groups.get(at).getFirst().key());
-                } else {
-                    pieces.removeAll(groups.get(at));
-                    merged.forEach(one -> pieces.addAll(one.pieces()));
+            for (FoldJobs.Outcome result : results) {
+                List<Manifest.Entry> left = result.slices() == null
+                        ? result.inputs()
+                        : result.slices().stream()
+                                .flatMap(one -> one.pieces().stream())
+                                .toList();
+                if (result.isHalved()) {
+                    // Their merge would be the one that did not fit.
+                    left.forEach(piece -> keptApart.add(piece.key()));
+                } else if (result.slices() == null) {
+                    keptApart.add(left.getFirst().key());
+                }
+                if (result.slices() != null) {
+                    pieces.removeAll(result.inputs());
+                    pieces.addAll(left);
                 }
             }
             return Edit.Reslice.of(
@@ -281,15 +289,18 @@ final class Folding implements Task.Step {
         });
     }
 
-    private CompletableFuture<List<SliceFolder.Folded>> fold(
+    private CompletableFuture<List<FoldJobs.Outcome>> fold(
             Layer layer, List<List<Manifest.Entry>> groups, int daysPerSlice, long floorMicros, long keyVersion) {
-        List<CompletableFuture<SliceFolder.Folded>> jobs = new ArrayList<>();
-        for (List<Manifest.Entry> group : groups) {
-            SliceFolder.Job job =
-                    new SliceFolder.Job(stage.id(), keyVersion, layer.ranges(), group, daysPerSlice, floorMicros);
-            jobs.add(workers.submit(SliceFolder.FOLD, job, group.getLast().writer()));
-        }
-        return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> jobs.stream().map(CompletableFuture::join).toList());
+        return new FoldJobs(
+                        group -> workers.submitWithin(
+                                PieceMaker.WORK_MILLIS,
+                                SliceFolder.FOLD,
+                                new SliceFolder.Job(
+                                        stage.id(), keyVersion, layer.ranges(), group, daysPerSlice, floorMicros),
+                                group.getLast().writer()),
+                        daysPerSlice == 0 ? 2 : 1,
+                        workers.waiting(),
+                        runs::noteMisfit)
+                .run(groups);
     }
 }

@@ -146,11 +146,16 @@ public final class PieceMaintenance {
         } catch (RuntimeException e) {
             List<UnsavedChain.Link> half = UnsavedChain.followingOn(
                     run.subList(0, run.size() / 2), state.manifest().boundary());
-            if (!QueryErrors.isDueToSql(TidewaterException.from(e)) || half.isEmpty()) {
+            if (!callsForFewerPieces(e) || half.isEmpty()) {
                 throw e;
             }
             saveFrom(half);
         }
+    }
+
+    private static boolean callsForFewerPieces(RuntimeException failure) {
+        TidewaterException known = TidewaterException.from(failure);
+        return QueryErrors.isDueToSql(known) || known.code() == ErrorCode.TOO_LARGE;
     }
 
     /** How long the nodes may put off saving these rows, beyond the usual time. */
@@ -253,10 +258,11 @@ public final class PieceMaintenance {
         try {
             mergeSaved(inputs, floorMicros);
         } catch (RuntimeException e) {
-            if (!QueryErrors.isDueToSql(TidewaterException.from(e))) {
+            if (!callsForFewerPieces(e)) {
                 throw e;
             }
-            keptApart.add(inputs.getFirst().key());
+            int apart = PortionHalving.doesNotFit(e) ? Math.ceilDiv(inputs.size(), 2) : 1;
+            inputs.subList(0, apart).forEach(piece -> keptApart.add(piece.key()));
         }
         return 0;
     }

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.HotStep;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one stage's pieces, from rows or from other pieces. Any thread may call, and calls block. */
 public final class PieceMaker {
-    private static final long WORK_MILLIS = 600_000;
+    static final long WORK_MILLIS = 600_000;
 
     /** How much larger than in the log a step's rows may be once they are decoded. */
     private static final int MAX_GROWTH = 4;
@@ -160,6 +161,16 @@ public final class PieceMaker {
             }
             piece.checkAgainAfter(0);
             return out.finish(piece.ranges(), piece.uncomputed(), piece.floorMicros(), piece.lastFieldId());
+        }
+    }
+
+    /** A local copy of some of the table's rows, which can be read again in parts. */
+    Piece spool(BatchStream rows, List<Column> columns) throws IOException {
+        try (PieceWriter out = new PieceWriter(columns, parts.cache()::scratchFile, null)) {
+            for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                out.addInOrder(batch);
+            }
+            return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0);
         }
     }
 

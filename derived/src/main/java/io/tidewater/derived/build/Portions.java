@@ -16,6 +16,7 @@ final class Portions {
     private final long maxBytes;
     private final BulkPacer pacer;
     private @Nullable ColumnBatch ahead;
+    private long portionRows;
     private long workingSince = System.nanoTime();
 
     /** It does not close the source. */
@@ -29,7 +30,13 @@ final class Portions {
     /** Null at the end. The last portion must have been read to its end. */
     @Nullable
     BatchStream next() {
+        portionRows = 0;
         return ahead == null ? null : new Portion();
+    }
+
+    /** How many rows the last portion has given. */
+    long portionRows() {
+        return portionRows;
     }
 
     private final class Portion implements BatchStream {
@@ -52,6 +59,7 @@ final class Portions {
                 workingSince = System.nanoTime();
             }
             bytes += batch.sizeBytes();
+            portionRows += batch.rowCount();
             ahead = source.next();
             return batch;
         }

@@ -28,6 +28,7 @@ import io.tidewater.scan.task.DayRows;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.Days;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.FailureTracker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,7 @@ public final class SliceMaker {
     private final StageDependencies parts;
     private final SavedPieces saved;
     private final BooleanSupplier isClosed;
+    private final PortionHalving halving;
 
     SliceMaker(PieceKind kind, PieceMaker maker, PieceMaintenance.Shared shared, BooleanSupplier isClosed) {
         this.kind = kind;
@@ -74,6 +76,7 @@ public final class SliceMaker {
         this.parts = shared.parts();
         this.saved = shared.saved();
         this.isClosed = isClosed;
+        this.halving = new PortionHalving(kind.limits().backfillStepRows());
     }
 
     public Made make(Job job) {
@@ -107,24 +110,59 @@ public final class SliceMaker {
     }
 
     private List<Manifest.Entry> build(Job job, TableDefinition table, PositionRanges failing) throws IOException {
+        List<Manifest.Entry> pieces;
+        try (FailureTracker misfits =
+                parts.node().background().failureTracker(SliceRuns.WORK + " in smaller parts", table.id())) {
+            // The pieces of a try that was given up are never entered, and are collected.
+            do {
+                pieces = tryBuild(job, table, job.ranges.minus(failing), misfits);
+            } while (pieces == null);
+        }
+        if (!failing.isEmpty()) {
+            try (Piece piece = maker.uncomputed(failing, true)) {
+                pieces.add(upload(piece, job));
+            }
+        }
+        return pieces;
+    }
+
+    /** Null if a portion did not fit. The next try then keeps each on disk, so that it can be halved. */
+    private @Nullable List<Manifest.Entry> tryBuild(
+            Job job, TableDefinition table, PositionRanges ranges, FailureTracker misfits) throws IOException {
         List<Manifest.Entry> pieces = new ArrayList<>();
-        long floorMicros = job.floors.highest();
-        try (BatchStream rows = read(job, table, job.ranges.minus(failing), kind.inputColumns(table))) {
+        PortionHalving.Work work = portion -> {
+            try (Piece piece = maker.build(new Input.Stream(portion), job.ranges, job.floors.highest(), table, true)) {
+                if (piece.rowCount() > 0) {
+                    pieces.add(upload(piece, job));
+                }
+            }
+        };
+        List<Column> columns = kind.inputColumns(table);
+        boolean isHalved = halving.isHalved();
+        Deadline deadline = PieceMaker.workDeadline();
+        try (BatchStream rows = read(job, table, ranges, columns)) {
             Portions portions = new Portions(
                     rows,
                     kind.limits().fullBytes() / 2,
                     parts.node().background().pacer());
             for (BatchStream portion = portions.next(); portion != null; portion = portions.next()) {
-                try (Piece piece = maker.build(new Input.Stream(portion), job.ranges, floorMicros, table, true)) {
-                    if (piece.rowCount() > 0) {
-                        pieces.add(upload(piece, job));
+                if (isHalved) {
+                    try (Piece spooled = maker.spool(portion, columns)) {
+                        halving.run(spooled, columns, work, misfits::failed);
                     }
+                    continue;
                 }
-            }
-        }
-        if (!failing.isEmpty()) {
-            try (Piece piece = maker.uncomputed(failing, true)) {
-                pieces.add(upload(piece, job));
+                try {
+                    work.run(portion);
+                } catch (IOException | RuntimeException e) {
+                    if (columns.isEmpty()
+                            || !(PortionHalving.doesNotFit(e) || PortionHalving.ranOutOfTime(e, deadline))
+                            || !halving.halve(portions.portionRows())) {
+                        throw e;
+                    }
+                    misfits.failed(e);
+                    return null;
+                }
             }
         }
         return pieces;

@@ -1,26 +1,38 @@
 package io.tidewater.derived.build;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.store.Edit;
 import io.tidewater.derived.store.Layer;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Slice;
 import io.tidewater.spi.lake.Days;
+import io.tidewater.spi.node.Halving;
+import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The slices of one stage on which the committer has work under way, and those on which it has failed. Any thread may call. */
-final class SliceRuns {
+final class SliceRuns implements AutoCloseable {
+    static final String WORK = "Making the layers of a view or search index";
+
+    /** The share of the usual rows that a slice's jobs have is counted in so many parts. */
+    static final int FULL_SHARE = 64;
+
     static final long RETRY_MILLIS = 500;
 
     private static final int MAX_DOUBLINGS = 11;
+
+    /** The tracker shows a failure once it hears that it has lasted, and the next try may be far off. */
+    private static final long SHOW_MILLIS = 3_100;
 
     private record Place(long layerId, Days days, Slice.State state) {
         static Place of(Layer layer, Slice slice) {
@@ -28,18 +40,21 @@ final class SliceRuns {
         }
     }
 
-    private record Failure(String message, int count, Deadline retryAt) {}
+    private record Failure(String message, int count, Deadline retryAt, Deadline showAt, long share) {}
 
     private final Derivation stage;
     private final Threads waiting;
+    private final FailureTracker tracker;
 
     /** With the version in the keys of their new pieces. */
     private final Map<Place, Long> begun = new ConcurrentHashMap<>();
 
     private final Map<Place, Failure> failures = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable Failure> unshown = new AtomicReference<>();
     private final AtomicLong ended = new AtomicLong();
 
-    SliceRuns(Derivation stage, Threads waiting) {
+    SliceRuns(Derivation stage, Threads waiting, FailureTracker tracker) {
+        this.tracker = tracker;
         this.stage = stage;
         this.waiting = waiting;
     }
@@ -60,6 +75,15 @@ final class SliceRuns {
                 .removeIf(place -> manifest.allLayers().stream()
                         .noneMatch(layer -> layer.slicesIn(place.days).stream()
                                 .anyMatch(slice -> Place.of(layer, slice).equals(place))));
+        Failure toShow = unshown.get();
+        if (failures.isEmpty() && begun.isEmpty()) {
+            tracker.succeeded();
+        } else if (toShow != null
+                && toShow.showAt.hasPassed()
+                && unshown.compareAndSet(toShow, null)
+                && failures.containsValue(toShow)) {
+            tracker.failed(new TidewaterException(ErrorCode.UNAVAILABLE, toShow.message));
+        }
         return failures.isEmpty() ? Task.SLEEP : RETRY_MILLIS;
     }
 
@@ -70,6 +94,18 @@ final class SliceRuns {
 
     void forgetFailures() {
         failures.clear();
+        tracker.succeeded();
+    }
+
+    /** It is halved each time that the slice's jobs do not fit. */
+    long shareOf(Layer layer, Slice slice) {
+        Failure last = failures.get(Place.of(layer, slice));
+        return last == null ? FULL_SHARE : last.share;
+    }
+
+    /** A part of some work has not fitted, and the work goes on in smaller ones. */
+    void noteMisfit(Throwable failure) {
+        tracker.failed(failure);
     }
 
     boolean isBusy(Layer layer) {
@@ -108,6 +144,9 @@ final class SliceRuns {
     private void end(Place place, @Nullable Throwable failure) {
         if (failure == null) {
             failures.remove(place);
+            if (failures.isEmpty()) {
+                tracker.succeeded();
+            }
         } else {
             TidewaterException cause = TidewaterException.from(failure);
             Failure last = failures.get(place);
@@ -116,10 +155,27 @@ final class SliceRuns {
             int doublings = cause.code().isTransient() ? Math.min(count - 1, 3) : Math.min(count + 4, MAX_DOUBLINGS);
             String message =
                     String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
-            failures.put(place, new Failure(message, count, Deadline.afterMillis(RETRY_MILLIS << doublings)));
+            Halving share = new Halving(1, last == null ? FULL_SHARE : last.share);
+            if (PortionHalving.doesNotFit(cause)) {
+                share.halve(share.size());
+            }
+            tracker.failed(cause);
+            Failure next = new Failure(
+                    message,
+                    count,
+                    Deadline.afterMillis(RETRY_MILLIS << doublings),
+                    Deadline.afterMillis(SHOW_MILLIS),
+                    share.size());
+            failures.put(place, next);
+            unshown.set(next);
         }
         begun.remove(place);
         ended.incrementAndGet();
         stage.layersChanged();
+    }
+
+    @Override
+    public void close() {
+        tracker.close();
     }
 }

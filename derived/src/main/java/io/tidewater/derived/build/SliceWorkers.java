@@ -1,6 +1,7 @@
 package io.tidewater.derived.build;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
 import io.tidewater.derived.node.StageDependencies;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** Gives one stage's jobs to the query nodes, a few at a time to each. Any thread may call. */
 public final class SliceWorkers {
@@ -36,6 +39,10 @@ public final class SliceWorkers {
         this.lanes = threads.slicingCount;
     }
 
+    Executor waiting() {
+        return waiting;
+    }
+
     /** How many jobs can run at once. */
     int capacity() {
         return lanes * able(Set.of()).size();
@@ -47,12 +54,31 @@ public final class SliceWorkers {
      * @param preferred the node that has the job's input cached
      */
     public <Q, R> CompletableFuture<R> submit(Method<Q, R> method, Q job, String preferred) {
+        return submit(preferred, node -> call(node, method, job, PieceMaker.workDeadline()));
+    }
+
+    /** The same for a job that its caller can make smaller. One that outlasts its time fails with {@link ErrorCode#TOO_LARGE}. */
+    <Q, R> CompletableFuture<R> submitWithin(long millis, Method<Q, R> method, Q job, String preferred) {
+        return submit(preferred, node -> {
+            Deadline deadline = Deadline.afterMillis(millis);
+            try {
+                return call(node, method, job, deadline);
+            } catch (TidewaterException e) {
+                throw PortionHalving.ranOutOfTime(e, deadline)
+                        ? new TidewaterException(
+                                ErrorCode.TOO_LARGE, "A job did not finish in %s s".formatted(millis / 1_000), e)
+                        : e;
+            }
+        });
+    }
+
+    private <R> CompletableFuture<R> submit(String preferred, Function<String, R> call) {
         String first = take(preferred, Set.of());
         return waiting.supply(() -> {
             Set<String> failed = new HashSet<>();
             for (String node = first; ; node = take(preferred, failed)) {
                 try {
-                    return call(node, method, job);
+                    return call.apply(node);
                 } catch (TidewaterException e) {
                     failed.add(node);
                     if (!e.code().isTransient() || failed.size() == MAX_ATTEMPTS || failed.containsAll(able(failed))) {
@@ -65,8 +91,7 @@ public final class SliceWorkers {
         });
     }
 
-    private <Q, R> R call(String node, Method<Q, R> method, Q job) {
-        Deadline deadline = PieceMaker.workDeadline();
+    private <Q, R> R call(String node, Method<Q, R> method, Q job, Deadline deadline) {
         Peers peers = parts.node().peers();
         CompletableFuture<R> reply = peers.call(node, method, job, deadline.remainingMillis());
         return PageWait.await(

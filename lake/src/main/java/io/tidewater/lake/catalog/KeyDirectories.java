@@ -12,9 +12,10 @@ import io.tidewater.lake.format.ObjectKeys;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.KeyPlaces;
+import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.SpareMemory;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.task.Threads;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,19 +35,32 @@ public final class KeyDirectories {
     private static final long STALE_MILLIS = 5_000;
 
     private static final long PATIENCE_MILLIS = 5_000;
-    private static final int DAYS_AT_ONCE = 128;
+    private static final int MAX_LANES = 256;
+
+    /** A lane has one request under way: its thread, and a head or block both as bytes and parsed. */
+    private static final long LANE_BYTES = 64 << 10;
+
+    /** One lookup takes this share of the room that is left, so that many get some. */
+    private static final int ROOM_DIVISOR = 2;
+
     private static final long CACHE_BYTES = 16 << 20;
 
     private record Head(@Nullable KeyDirectory directory, Deadline fresh) {}
 
     private record Block(long nonce, int number) {}
 
+    /** @param blocksAtOnce for each day. With none, it uses only what is cached */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Search(long[] hashes, int blocksAtOnce, Deadline deadline) {}
+
     private final ObjectStore store;
+    private final SpareMemory memory;
     private final Cache<String, Head> heads = cacheOf(
             head -> head.directory == null ? 0 : head.directory.files().length + head.directory.firstEntries().length);
     private final Cache<Block, long[]> blocks = cacheOf(entries -> entries.length);
 
-    public KeyDirectories(ObjectStore store) {
+    public KeyDirectories(ObjectStore store, MemoryPool pool) {
+        this.memory = pool.newSpare(pool.stepBytes() / 4, pool.stepBytes());
         this.store = store;
     }
 
@@ -79,38 +93,51 @@ public final class KeyDirectories {
     public KeyPlaces placesOf(TableDefinition table, List<DataFile> files, long[] keys, Deadline deadline) {
         Deadline patience = deadline.atMostMillis(Math.min(PATIENCE_MILLIS, deadline.remainingMillis() / 2));
         long[] hashes = Arrays.stream(keys).map(KeyDirectory::hashOf).sorted().toArray();
+        Map<Integer, List<DataFile>> days = byDay(table, files);
         Map<String, BitSet> parts = new HashMap<>();
-        byDay(table, files).entrySet().stream()
-                .gather(Gatherers.mapConcurrent(DAYS_AT_ONCE, day -> {
-                    try {
-                        return placesIn(
-                                ObjectKeys.keyDirectories(table.id()) + day.getKey(), day.getValue(), hashes, patience);
-                    } catch (TidewaterException _) {
-                        // The files' own filters do the same with more requests.
-                        return Map.<String, BitSet>of();
-                    }
-                }))
-                .forEachOrdered(parts::putAll);
+        try (SpareMemory.Loan loan = memory.newLoan()) {
+            long wanted = Math.min(MAX_LANES, (long) days.size() * hashes.length);
+            int lanes = Math.clamp(Math.ceilDiv(memory.roomBytes() / LANE_BYTES, ROOM_DIVISOR), 0, (int) wanted);
+            lanes = loan.tryResize(lanes * LANE_BYTES) ? lanes : 0;
+            int daysAtOnce = Math.max(1, Math.min(lanes, days.size()));
+            Search search = new Search(hashes, lanes / daysAtOnce, patience);
+            days.entrySet().stream()
+                    .gather(Gatherers.mapConcurrent(daysAtOnce, day -> {
+                        try {
+                            return placesIn(
+                                    ObjectKeys.keyDirectories(table.id()) + day.getKey(), day.getValue(), search);
+                        } catch (TidewaterException _) {
+                            // The files' own filters do the same with more requests.
+                            return Map.<String, BitSet>of();
+                        }
+                    }))
+                    .forEachOrdered(parts::putAll);
+        }
         return new KeyPlaces(parts);
     }
 
-    private Map<String, BitSet> placesIn(String key, List<DataFile> files, long[] hashes, Deadline deadline) {
+    private boolean mayFetch(Search search) {
+        return search.blocksAtOnce > 0 && !store.isSlow();
+    }
+
+    private Map<String, BitSet> placesIn(String key, List<DataFile> files, Search search) {
         Map<Long, String> wanted =
                 files.stream().collect(Collectors.toMap(file -> ObjectKeys.nonce(file.key()), DataFile::key));
-        KeyDirectory directory = headOf(key, wanted.keySet(), deadline);
+        KeyDirectory directory = headOf(key, wanted.keySet(), search);
         if (directory == null) {
             return Map.of();
         }
-        List<Optional<long[]>> found = Threads.inParallel(
-                Arrays.stream(hashes)
-                        .boxed()
-                        .flatMapToInt(directory::blocksOf)
-                        .distinct()
-                        .boxed()
-                        .toList(),
-                block -> entriesOf(key, directory, block, deadline));
+        List<Optional<long[]>> found = Arrays.stream(search.hashes)
+                .boxed()
+                .flatMapToInt(directory::blocksOf)
+                .distinct()
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        Math.max(1, search.blocksAtOnce),
+                        block -> entriesOf(key, directory, block, search).map(all -> matching(all, search.hashes))))
+                .toList();
         if (found.stream().anyMatch(Optional::isEmpty)) {
-            if (!store.isSlow()) {
+            if (mayFetch(search)) {
                 heads.invalidate(key);
             }
             return Map.of();
@@ -121,7 +148,6 @@ public final class KeyDirectories {
                 .forEach(file -> parts.put(wanted.get(file), new BitSet()));
         found.stream()
                 .flatMapToLong(entries -> Arrays.stream(entries.orElseThrow()))
-                .filter(entry -> Arrays.binarySearch(hashes, entry & ~KeyDirectory.PLACE_MASK) >= 0)
                 .forEach(entry -> {
                     BitSet own = parts.get(wanted.get(directory.files()[KeyDirectory.fileOf(entry)]));
                     if (own != null) {
@@ -131,7 +157,13 @@ public final class KeyDirectories {
         return parts;
     }
 
-    private @Nullable KeyDirectory headOf(String key, Set<Long> wanted, Deadline deadline) {
+    private static long[] matching(long[] entries, long[] hashes) {
+        return Arrays.stream(entries)
+                .filter(entry -> Arrays.binarySearch(hashes, entry & ~KeyDirectory.PLACE_MASK) >= 0)
+                .toArray();
+    }
+
+    private @Nullable KeyDirectory headOf(String key, Set<Long> wanted, Search search) {
         Head head = heads.getIfPresent(key);
         boolean isDue = head == null
                 || (head.fresh.hasPassed()
@@ -140,21 +172,22 @@ public final class KeyDirectories {
                                                 .filter(wanted::contains)
                                                 .count()
                                         < wanted.size()));
-        if (isDue && !store.isSlow()) {
-            head = new Head(KeyDirectory.read(store, key, deadline).orElse(null), Deadline.afterMillis(STALE_MILLIS));
+        if (isDue && mayFetch(search)) {
+            head = new Head(
+                    KeyDirectory.read(store, key, search.deadline).orElse(null), Deadline.afterMillis(STALE_MILLIS));
             heads.put(key, head);
         }
         return head == null ? null : head.directory;
     }
 
-    private Optional<long[]> entriesOf(String key, KeyDirectory directory, int number, Deadline deadline) {
+    private Optional<long[]> entriesOf(String key, KeyDirectory directory, int number, Search search) {
         Block block = new Block(directory.nonce(), number);
         long[] entries = blocks.getIfPresent(block);
-        if (entries == null && !store.isSlow()) {
+        if (entries == null && mayFetch(search)) {
             try {
                 entries = directory.entriesOf(
                         number,
-                        store.getRange(key, directory.offsetOf(number), directory.lengthOf(number), deadline),
+                        store.getRange(key, directory.offsetOf(number), directory.lengthOf(number), search.deadline),
                         0);
             } catch (TidewaterException _) {
                 // The object may have gone, or been replaced by a shorter one.

@@ -17,6 +17,7 @@ import java.util.function.ToLongFunction;
 /** What the upkeep of one table works with, during one term as its committer. */
 public record CommitterTerm(
         long tableId,
+        long term,
         NodeContext node,
         Cluster cluster,
         NodeCatalog catalog,

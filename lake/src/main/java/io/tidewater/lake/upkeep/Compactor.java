@@ -15,6 +15,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.Sorting;
+import io.tidewater.spi.node.LackOfRoom;
 import io.tidewater.spi.task.FailureTracker;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
@@ -169,14 +170,16 @@ final class Compactor implements AutoCloseable {
         long nowMillis = Threads.nowMillis();
         boolean answered = !job.call().isCompletedExceptionally();
         ErrorCode code = failure.code();
-        if (answered && (code == ErrorCode.TOO_LARGE || code == ErrorCode.OVERLOADED)) {
-            // The worker's heap or its cache has no room for all the inputs.
+        if (answered && (LackOfRoom.explains(failure) || code == ErrorCode.OVERLOADED)) {
+            // The worker's heap, cache or disk has no room for all the inputs.
             backoff.tooLarge(job.job(), nowMillis);
-            if (job.job().inputs().size() > 2) {
+            // A full disk is worth telling at once.
+            if (job.job().inputs().size() > 2 && code != ErrorCode.INTERNAL) {
                 return;
             }
         } else if (!answered && job.timeLimit().hasPassed()) {
             backoff.timedOut(job.job(), nowMillis);
+            backoff.tooLarge(job.job(), nowMillis);
         } else if (!answered && code != ErrorCode.OVERLOADED) {
             backoff.lost(job.job(), job.worker(), nowMillis);
         }

@@ -18,6 +18,7 @@ import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -66,8 +68,7 @@ final class KeyDirectoryKeeper implements AutoCloseable {
     KeyDirectoryKeeper(CommitterTerm duty) {
         this.duty = duty;
         this.pauseMillis = new FileMergePolicy(duty.settings()).pauseMillis();
-        this.task =
-                duty.task("Listing where keys lie", duty.pinned(this::round)).atMostEvery(ROUND_MILLIS);
+        this.task = duty.task("Listing where keys lie", this::countedRound).atMostEvery(ROUND_MILLIS);
         onVersion();
     }
 
@@ -87,6 +88,24 @@ final class KeyDirectoryKeeper implements AutoCloseable {
     private boolean isNeeded() {
         TablePlacement table = duty.cluster().state().tables().get(duty.tableId());
         return table != null && KeyPlaces.areKept(table.definition());
+    }
+
+    /**
+     * A round goes on when its term has ended, with the keys of an earlier version. So an ERASE waits for it as for a merge. One that
+     * begins after that wait has seen the cluster's state since the files were rewritten, and with it the end of such a term.
+     */
+    private long countedRound() throws IOException {
+        CompletableFuture<?> ended = new CompletableFuture<>();
+        duty.keys().writes().add(ended);
+        try {
+            TablePlacement table = duty.cluster().state().tables().get(duty.tableId());
+            boolean isInTerm = table != null
+                    && table.committer().equals(duty.node().nodeId())
+                    && table.committerTerm() == duty.term();
+            return isInTerm ? duty.pinned(this::round).run() : Task.SLEEP;
+        } finally {
+            ended.complete(null);
+        }
     }
 
     private long round(KnownVersion version) {

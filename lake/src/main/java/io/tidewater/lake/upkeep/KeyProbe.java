@@ -10,8 +10,12 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 
-/** Asks a file's footer whether it may have some keys. Calls block. */
-public record KeyProbe(ParquetFiles parquet, FileCache cache) {
+/**
+ * Asks a file's footer whether it may have some keys. Calls block.
+ *
+ * @param writes has the work that puts keys which it has read into the store
+ */
+public record KeyProbe(ParquetFiles parquet, FileCache cache, RunningWrites writes) {
     /** Whether its footer may tell more than its bounds do. */
     public static boolean helps(TableDefinition table, FileEntry entry) {
         return Sorting.leavesKeyOrder(table) && ObjectKeys.isSorted(entry.file());

@@ -1,6 +1,7 @@
 package io.tidewater.lake.upkeep;
 
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.spi.node.Halving;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +33,7 @@ final class MergeBackoff {
 
     private static final class Past {
         final Set<Worker> lost = new HashSet<>();
-        int maxInputs = Integer.MAX_VALUE;
+        final Halving inputs = new Halving(2, Integer.MAX_VALUE);
         int timeouts;
         int failures;
         long pausedUntilMillis = Long.MIN_VALUE;
@@ -49,15 +50,14 @@ final class MergeBackoff {
 
     /** These files are to be merged in halves, down to pairs. */
     void tooLarge(FileMergePolicy.Job job, long nowMillis) {
-        pasts(job, nowMillis)
-                .forEach(past -> past.maxInputs = Math.max(2, job.inputs().size() / 2));
+        pasts(job, nowMillis).forEach(past -> past.inputs.halve(job.inputs().size()));
     }
 
     /** A worker that is called again before the controller knows it to be down counts once. */
     void lost(FileMergePolicy.Job job, Worker worker, long nowMillis) {
         for (Past past : pasts(job, nowMillis)) {
             if (past.lost.add(worker)) {
-                past.maxInputs = Math.max(2, job.inputs().size() / 2);
+                past.inputs.halve(job.inputs().size());
                 int doublings = Math.clamp(past.lost.size() - LOSSES_TO_PARK, 0, MAX_DOUBLINGS);
                 past.untilMillis = nowMillis + (FIRST_PARK_MILLIS << doublings);
             }
@@ -104,7 +104,8 @@ final class MergeBackoff {
     /** The inputs of the merges to run in place of this one. An odd file out waits for a later merge. */
     List<List<FileEntry>> parts(FileMergePolicy.Job job) {
         List<FileEntry> inputs = job.inputs();
-        int size = known(job).stream().mapToInt(past -> past.maxInputs).reduce(inputs.size(), Math::min);
+        int size =
+                known(job).stream().mapToInt(past -> (int) past.inputs.size()).reduce(inputs.size(), Math::min);
         List<List<FileEntry>> parts = new ArrayList<>();
         for (int from = 0; from == 0 || from + 1 < inputs.size(); from += size) {
             parts.add(List.copyOf(inputs.subList(from, Math.min(inputs.size(), from + size))));
@@ -121,7 +122,7 @@ final class MergeBackoff {
     /** How many files a merge with this one may have. */
     int maxInputs(FileEntry file) {
         Past past = byKey.get(file.key());
-        return past == null ? Integer.MAX_VALUE : past.maxInputs;
+        return past == null ? Integer.MAX_VALUE : (int) past.inputs.size();
     }
 
     boolean hasLostWorker(FileMergePolicy.Job job) {

@@ -87,7 +87,7 @@ public final class MergeWorker implements AutoCloseable {
 
     private final FileCache cache;
     private final ErasingMerge merge;
-    private final Queue<CompletableFuture<?>> running = new ConcurrentLinkedQueue<>();
+    private final RunningWrites running;
     private final Uploader uploader;
     private final long targetFileBytes;
     private final Threads threads;
@@ -106,7 +106,9 @@ public final class MergeWorker implements AutoCloseable {
             Uploader uploader,
             LakeSettings settings,
             Threads threads,
+            RunningWrites running,
             BooleanSupplier sealsBehind) {
+        this.running = running;
         this.sealsBehind = sealsBehind;
         this.cache = cache.at(ObjectStore.Priority.BACKGROUND);
         this.merge = merge;
@@ -125,11 +127,6 @@ public final class MergeWorker implements AutoCloseable {
         node.peers().serve(PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
     }
 
-    /** Completes when the merges that are running now have ended. */
-    public CompletableFuture<?> whenIdle() {
-        return CompletableFuture.allOf(running.toArray(CompletableFuture<?>[]::new));
-    }
-
     private CompletableFuture<Merged> accept(Order order) {
         Lane lane = switch (Size.of(order.job())) {
             case SMALL -> small;
@@ -143,16 +140,10 @@ public final class MergeWorker implements AutoCloseable {
         }
         CompletableFuture<Merged> merged = threads.supply(() -> run(order, lane));
         running.add(merged);
-        return merged.whenComplete((_, _) -> {
-                    running.removeIf(CompletableFuture::isDone);
-                    lane.room().release();
-                })
-                .exceptionally(failure -> {
-                    FailureTracker.report(
-                            "Merging files of table " + order.table().name(), failure);
-                    return new Merged(
-                            List.of(), TidewaterException.from(failure).problem());
-                });
+        return merged.whenComplete((_, _) -> lane.room().release()).exceptionally(failure -> {
+            FailureTracker.report("Merging files of table " + order.table().name(), failure);
+            return new Merged(List.of(), TidewaterException.from(failure).problem());
+        });
     }
 
     private Merged run(Order order, Lane lane) {

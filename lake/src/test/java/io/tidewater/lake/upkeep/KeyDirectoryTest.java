@@ -10,6 +10,7 @@ import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.KeyPlaces;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +35,7 @@ class KeyDirectoryTest {
     private static final int KEYS = 10_000;
 
     private final MemoryObjectStore store = new MemoryObjectStore();
+    private final MemoryPool pool = new MemoryPool(48 << 20);
     private final String key = ObjectKeys.keyDirectories(TABLE.id()) + 5;
     private final List<DataFile> read = new ArrayList<>();
 
@@ -93,13 +96,35 @@ class KeyDirectoryTest {
         List<DataFile> files =
                 IntStream.range(0, 10).mapToObj(KeyDirectoryTest::file).toList();
         write(files, new byte[0], KEYS);
-        KeyDirectories reader = new KeyDirectories(store);
+        KeyDirectories reader = new KeyDirectories(store, pool);
         for (int wanted = 0; wanted < KEYS; wanted += 7) {
             String[] expected = new String[10];
             Arrays.fill(expected, "{}");
             expected[wanted % 10] = wanted < KEYS / 2 ? "{0}" : "{7}";
             assertThat(placesOf(reader, files, wanted, -1)).isEqualTo(String.join(" ", expected));
         }
+    }
+
+    @Test
+    void aLookupCountsWhatItReads_andWithoutRoomUsesOnlyWhatIsCached() {
+        List<DataFile> files = List.of(file(1), file(2));
+        byte[] bytes = write(files, new byte[0], KEYS);
+        List<Long> lent = new CopyOnWriteArrayList<>();
+        MemoryObjectStore watched = new MemoryObjectStore() {
+            @Override
+            public byte[] getRange(String name, long offset, int length, Deadline deadline) {
+                lent.add(pool.lentBytes() - length);
+                return super.getRange(name, offset, length, deadline);
+            }
+        };
+        watched.put(key, bytes, soon());
+
+        assertThat(placesOf(new KeyDirectories(watched, new MemoryPool(30_000)), files, 1))
+                .isEqualTo("? ?");
+        assertThat(lent).isEmpty();
+        assertThat(placesOf(new KeyDirectories(watched, pool), files, 1)).isEqualTo("{0} {}");
+        assertThat(lent).isNotEmpty().allMatch(beyondRequest -> beyondRequest >= 0);
+        assertThat(pool.lentBytes()).isZero();
     }
 
     @Test
@@ -110,7 +135,7 @@ class KeyDirectoryTest {
 
         assertThat(read).extracting(DataFile::key).containsExactly(file(3).key());
         assertThat(KeyDirectory.parse(next).orElseThrow().entryCount()).isEqualTo(2 * KEYS / 10);
-        assertThat(placesOf(new KeyDirectories(store), List.of(file(1), file(2), file(3)), 1, 2, 9_993))
+        assertThat(placesOf(new KeyDirectories(store, pool), List.of(file(1), file(2), file(3)), 1, 2, 9_993))
                 .isEqualTo("? {0} {7}");
     }
 
@@ -118,7 +143,7 @@ class KeyDirectoryTest {
     void nothingIsSaidOfFilesWhoseKeysDoNotFit() {
         List<DataFile> files = List.of(file(1), file(2), file(3));
         write(files, new byte[0], 1_700);
-        assertThat(placesOf(new KeyDirectories(store), files, 1, 2, 3)).isEqualTo("{0} ? ?");
+        assertThat(placesOf(new KeyDirectories(store, pool), files, 1, 2, 3)).isEqualTo("{0} ? ?");
     }
 
     @Test
@@ -130,12 +155,12 @@ class KeyDirectoryTest {
         for (int at : List.of(9, 30, bytes.length - 9)) {
             bytes[at] ^= 1;
             put(bytes.clone());
-            assertThat(placesOf(new KeyDirectories(store), two, 1)).isEqualTo("? ?");
+            assertThat(placesOf(new KeyDirectories(store, pool), two, 1)).isEqualTo("? ?");
             bytes[at] ^= 1;
         }
 
         write(files, new byte[0], KEYS);
-        KeyDirectories reader = new KeyDirectories(store);
+        KeyDirectories reader = new KeyDirectories(store, pool);
         List<Long> byHash = LongStream.range(0, KEYS)
                 .boxed()
                 .sorted(Comparator.comparingLong(KeyDirectory::hashOf))

@@ -71,7 +71,7 @@ final class LocalFiles implements AutoCloseable {
     private final RowFilter withNulls;
     private final List<Integer> fields;
     private final Engine.Spool picked;
-    private @Nullable OpenFiles opened;
+    private final List<FileSource> opened = new ArrayList<>();
     private long leasedBytes;
 
     /** @param only the positions to read, or null for all */
@@ -105,15 +105,28 @@ final class LocalFiles implements AutoCloseable {
     }
 
     private List<Rows> fetchAndPick(List<DataFile> listed, Deadline deadline, Runnable check) {
-        OpenFiles files = dependencies.open(listed, deadline);
-        opened = files;
+        Queue<Ready> ready = new ConcurrentLinkedQueue<>();
+        dependencies.inRounds(listed, deadline, files -> fetchAndPick(files, ready, deadline, check));
+        inRange.flush();
+        withNulls.flush();
+        List<Rows> rows = new ArrayList<>();
+        ready.stream()
+                .collect(Collectors.groupingBy(Ready::kind))
+                .forEach((kind, alike) -> rows.add(together(kind, alike)));
+        if (picked.rowCount() > 0) {
+            rows.add(new Rows(picked.input(), true));
+        }
+        return rows;
+    }
+
+    private void fetchAndPick(OpenFiles files, Queue<Ready> ready, Deadline deadline, Runnable check) {
         Map<FileSource, Way> ways = new ConcurrentHashMap<>();
         lease(files.prepare((file, footer) -> {
             Way way = wayFor(file, footer);
             ways.put(file, way);
             return way;
         }));
-        Queue<Ready> ready = new ConcurrentLinkedQueue<>();
+        opened.addAll(files.keepLeases());
         List<Optional<FileRead>> picks = files.prepareInParallel((file, footer) -> {
             check.run();
             Way way = ways.get(file);
@@ -139,24 +152,12 @@ final class LocalFiles implements AutoCloseable {
                 }
             }
         }
-        inRange.flush();
-        withNulls.flush();
-        List<Rows> rows = new ArrayList<>();
-        ready.stream()
-                .collect(Collectors.groupingBy(Ready::kind))
-                .forEach((kind, alike) -> rows.add(together(kind, alike)));
-        if (picked.rowCount() > 0) {
-            rows.add(new Rows(picked.input(), true));
-        }
-        return rows;
     }
 
     @Override
     public void close() {
         dependencies.leasableBytes().addAndGet(leasedBytes);
-        if (opened != null) {
-            opened.close();
-        }
+        opened.forEach(FileSource::close);
         picked.close();
     }
 
@@ -201,11 +202,12 @@ final class LocalFiles implements AutoCloseable {
     }
 
     private void lease(List<Way> ways) {
-        leasedBytes = ways.stream()
+        long bytes = ways.stream()
                 .flatMap(way -> way instanceof InEngine wanted ? wanted.pieces().stream() : Stream.empty())
                 .mapToLong(Piece::length)
                 .sum();
-        if (dependencies.leasableBytes().addAndGet(-leasedBytes) < 0) {
+        leasedBytes += bytes;
+        if (dependencies.leasableBytes().addAndGet(-bytes) < 0) {
             throw QueryErrors.overloaded("The file cache has no room for the table");
         }
     }

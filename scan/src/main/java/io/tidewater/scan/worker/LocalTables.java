@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Lets statements on this node read tables in place, and tells how their rows are spread. Any thread may call, and calls block. */
@@ -50,13 +51,16 @@ public final class LocalTables {
             MemoryPool memory,
             OpenFiles.Shared files,
             AtomicLong leasableBytes) {
-        OpenFiles open(List<DataFile> wanted, Deadline deadline) {
-            return new OpenFiles(
+        /** See {@link OpenFiles#inRounds}. */
+        void inRounds(List<DataFile> wanted, Deadline deadline, Consumer<OpenFiles> reader) {
+            OpenFiles.inRounds(
                     files,
                     wanted.stream()
                             .map(file -> new StoredFile(file.key(), file.sizeBytes(), file.rowCount()))
                             .toList(),
-                    OpenFiles.inStore(files, false, deadline, () -> {}));
+                    OpenFiles.inStore(files, false, deadline, () -> {}),
+                    deadline,
+                    reader);
         }
 
         TableVersion pin(TableRead read, Deadline deadline) {
@@ -80,7 +84,7 @@ public final class LocalTables {
                 catalog,
                 scans,
                 node.memory(),
-                OpenFiles.Shared.of(cache, node.bytesFor(MemoryShare.FILE_FOOTERS) / 2),
+                OpenFiles.Shared.of(cache, node.bytesFor(MemoryShare.FILE_FOOTERS) / 2, node.memory()),
                 new AtomicLong(cache.capacityBytes() / 2));
     }
 
@@ -117,18 +121,19 @@ public final class LocalTables {
                 }
                 passed += file.rowCount();
             }
-            try (OpenFiles files = dependencies.open(chosen, deadline)) {
-                List<List<FileStatistics.PageBounds>> pages =
-                        files.prepare((file, footer) -> FileStatistics.boundsOf(file, footer, column.fieldId()));
-                List<Sample> samples = new ArrayList<>();
-                for (int index = 0; index < chosen.size(); index++) {
-                    double weight =
-                            Math.max(1, (double) stride / chosen.get(index).rowCount());
-                    pages.get(index)
-                            .forEach(page -> samples.add(new Sample(page.lower(), page.upper(), page.rows() * weight)));
-                }
-                return samples;
+            List<List<FileStatistics.PageBounds>> pages = new ArrayList<>();
+            dependencies.inRounds(
+                    chosen,
+                    deadline,
+                    files -> pages.addAll(
+                            files.prepare((file, footer) -> FileStatistics.boundsOf(file, footer, column.fieldId()))));
+            List<Sample> samples = new ArrayList<>();
+            for (int index = 0; index < chosen.size(); index++) {
+                double weight = Math.max(1, (double) stride / chosen.get(index).rowCount());
+                pages.get(index)
+                        .forEach(page -> samples.add(new Sample(page.lower(), page.upper(), page.rows() * weight)));
             }
+            return samples;
         }
     }
 }

@@ -9,6 +9,8 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
+import io.tidewater.spi.node.Halving;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.objects.FileCache;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -18,16 +20,22 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A task's files, leased from the cache until this is closed. */
+/** Some of a task's files, leased from the cache until this is closed. It holds their footers, and counts them. */
 final class OpenFiles implements AutoCloseable {
+    /** Each may have a thread. */
+    private static final int MAX_FILES = 256;
+
     /** What a node's tasks share. */
-    record Shared(FileCache cache, Cache<String, Footer> footers, OpenFileCache held) {
-        static Shared of(FileCache cache, long footerBytes) {
+    record Shared(FileCache cache, Cache<String, Footer> footers, OpenFileCache held, FooterMemory memory) {
+        static Shared of(FileCache cache, long footerBytes, MemoryPool pool) {
             return new Shared(
                     cache,
                     Caches.ofBytes(footerBytes, Duration.ofMinutes(5), (_, footer) -> footer.weightBytes()),
-                    new OpenFileCache());
+                    new OpenFileCache(),
+                    new FooterMemory(pool));
         }
     }
 
@@ -63,12 +71,50 @@ final class OpenFiles implements AutoCloseable {
     private final Origin origin;
     private final List<StoredFile> files;
     private final List<FileSource> sources;
+    private final Deadline deadline;
+    private final FooterMemory.Holding holding;
+    private final @Nullable Footer[] footers;
+    private volatile boolean lacksRoom;
+    private boolean areLeasesKept;
 
-    OpenFiles(Shared shared, List<StoredFile> files, Origin origin) {
+    private OpenFiles(Shared shared, List<StoredFile> files, Origin origin, Deadline deadline) {
+        this.deadline = deadline;
+        this.holding = shared.memory().new Holding();
+        this.footers = new Footer[files.size()];
         this.shared = shared;
         this.origin = origin;
         this.files = files;
         this.sources = files.stream().map(origin::open).toList();
+    }
+
+    /**
+     * Gives the reader the files in order, as many at a time as there is room for their footers. It must begin by preparing them, and do
+     * nothing meanwhile that cannot be repeated: if the footers do not fit, it is stopped there and given half of the files.
+     *
+     * @return the bytes that were fetched
+     */
+    static long inRounds(
+            Shared shared, List<StoredFile> all, Origin origin, Deadline deadline, Consumer<OpenFiles> reader) {
+        Halving count = new Halving(1, MAX_FILES);
+        long fetchedBytes = 0;
+        int from = 0;
+        do {
+            List<StoredFile> some = all.subList(from, (int) Math.min(all.size(), from + count.size()));
+            try (OpenFiles files = new OpenFiles(shared, some, origin, deadline)) {
+                try {
+                    reader.accept(files);
+                    from += some.size();
+                } catch (RuntimeException e) {
+                    if (!files.lacksRoom || !count.halve(some.size())) {
+                        throw e;
+                    }
+                }
+                fetchedBytes += files.sources.stream()
+                        .mapToLong(FileSource::fetchedBytes)
+                        .sum();
+            }
+        } while (from < all.size());
+        return fetchedBytes;
     }
 
     static Origin inStore(Shared shared, boolean isLookup, Deadline deadline, Runnable beforeWaiting) {
@@ -123,28 +169,73 @@ final class OpenFiles implements AutoCloseable {
         return prepared;
     }
 
-    long fetchedBytes() {
-        return sources.stream().mapToLong(FileSource::fetchedBytes).sum();
+    List<StoredFile> stored() {
+        return files;
+    }
+
+    /** The files then stay leased until the caller closes these. */
+    List<FileSource> keepLeases() {
+        areLeasesKept = true;
+        return sources;
     }
 
     @Override
     public void close() {
-        sources.forEach(FileSource::close);
+        holding.close();
+        if (!areLeasesKept) {
+            sources.forEach(FileSource::close);
+        }
+    }
+
+    private Footer footerOf(int index) throws IOException {
+        Footer footer = footers[index];
+        if (footer != null) {
+            return footer;
+        }
+        requireRoom();
+        String key = files.get(index).key();
+        footer = shared.footers().getIfPresent(key);
+        if (footer != null) {
+            return hold(index, footer);
+        }
+        long parsingBytes = Footer.fetch(sources.get(index));
+        sources.get(index).release();
+        try (FooterMemory.Turn _ = shared.memory().toParse(parsingBytes, deadline)) {
+            requireRoom();
+            // Another task may have parsed it meanwhile.
+            footer = shared.footers().getIfPresent(key);
+            if (footer == null) {
+                footer = Footer.parse(sources.get(index));
+                shared.footers().put(key, footer);
+            }
+            return hold(index, footer);
+        }
+    }
+
+    private Footer hold(int index, Footer footer) {
+        if (!holding.tryAdd(footer.weightBytes())) {
+            lacksRoom = true;
+        }
+        requireRoom();
+        footers[index] = footer;
+        return footer;
+    }
+
+    private void requireRoom() {
+        if (lacksRoom) {
+            throw QueryErrors.overloaded("This node has no room for the footers of so many files");
+        }
     }
 
     private boolean isKnown(int index) {
-        return shared.footers().asMap().containsKey(files.get(index).key());
+        return footers[index] != null
+                || shared.footers().asMap().containsKey(files.get(index).key());
     }
 
     private <T> T prepare(int index, Preparation<T> preparation) {
         FileSource source = sources.get(index);
-        String key = files.get(index).key();
         try {
-            Footer footer = shared.footers().getIfPresent(key);
-            if (footer == null) {
-                footer = Footer.read(source);
-                shared.footers().put(key, footer);
-            }
+            Footer footer = footerOf(index);
             return preparation.prepare(
                     source,
                     footer.within(files.get(index).fromByte(), files.get(index).toByte()));

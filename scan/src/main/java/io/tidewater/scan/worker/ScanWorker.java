@@ -103,7 +103,7 @@ public final class ScanWorker implements AutoCloseable {
         node.background()
                 .repeat("Deleting sorted copies that are not read", sweeper, HotKeys.SWEEP_MILLIS, sorted::sweep);
         HotKeys hotKeys = new HotKeys(hotTier, copies, node.bytesFor(MemoryShare.HOT_KEYS));
-        OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.bytesFor(MemoryShare.FILE_FOOTERS));
+        OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.bytesFor(MemoryShare.FILE_FOOTERS), node.memory());
         cache.whenFull(files.held()::letGoOfAll);
         node.background()
                 .repeat(

@@ -38,6 +38,7 @@ import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -221,18 +222,18 @@ final class TaskRun {
     /** The rows of the first few files usually rule out the rest, whose pages are then never fetched. */
     private Tier readBestFirst(TopN top, OpenFiles.Origin origin) {
         long startNanos = System.nanoTime();
-        List<StoredFile> ordered;
-        Tier read;
-        try (OpenFiles files = new OpenFiles(dependencies.files(), task.files(), origin)) {
-            List<Long> ranks = files.prepare(
-                    (_, footer) -> top.bestRankIn(footer.extentOf(top.by().fieldId())));
-            ordered = IntStream.range(0, ranks.size())
-                    .boxed()
-                    .sorted(Comparator.comparing(ranks::get, Comparator.reverseOrder()))
-                    .map(task.files()::get)
-                    .toList();
-            read = new Tier(0, 0, 0, files.fetchedBytes(), 0, microsSince(startNanos));
-        }
+        List<Long> ranks = new ArrayList<>();
+        long fetchedBytes = inRounds(
+                task.files(),
+                origin,
+                files -> ranks.addAll(files.prepare(
+                        (_, footer) -> top.bestRankIn(footer.extentOf(top.by().fieldId())))));
+        List<StoredFile> ordered = IntStream.range(0, ranks.size())
+                .boxed()
+                .sorted(Comparator.comparing(ranks::get, Comparator.reverseOrder()))
+                .map(task.files()::get)
+                .toList();
+        Tier read = new Tier(0, 0, 0, fetchedBytes, 0, microsSince(startNanos));
         for (int from = 0; from < ordered.size(); from = 2 * from + 1) {
             List<StoredFile> next = ordered.subList(from, Math.min(ordered.size(), 2 * from + 1));
             read = read.plus(readFiles(next, task.fileFilter(), origin));
@@ -422,16 +423,24 @@ final class TaskRun {
                 unread.add(file);
             }
         }
-        try (OpenFiles files = new OpenFiles(dependencies.files(), unread, origin)) {
-            OptionalLong scanned =
-                    picksInFiles || wantsFewPages(files) ? OptionalLong.empty() : scanInEngine(files, unread, only);
-            long rows = scanned.orElseGet(() -> pickFrom(files, unread, only, origin));
-            long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
-            long bytes = stored.stream().mapToLong(StoredFile::wantedBytes).sum();
-            return new Tier(fragments, begun, bytes, files.fetchedBytes(), rows, microsSince(startNanos));
-        } finally {
-            memory.close();
-        }
+        LongAdder rows = new LongAdder();
+        long fetchedBytes = inRounds(unread, origin, files -> {
+            try {
+                OptionalLong scanned = picksInFiles || wantsFewPages(files)
+                        ? OptionalLong.empty()
+                        : scanInEngine(files, files.stored(), only);
+                rows.add(scanned.orElseGet(() -> pickFrom(files, files.stored(), only, origin)));
+            } finally {
+                memory.close();
+            }
+        });
+        long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
+        long bytes = stored.stream().mapToLong(StoredFile::wantedBytes).sum();
+        return new Tier(fragments, begun, bytes, fetchedBytes, rows.sum(), microsSince(startNanos));
+    }
+
+    private long inRounds(List<StoredFile> stored, OpenFiles.Origin origin, Consumer<OpenFiles> reader) {
+        return OpenFiles.inRounds(dependencies.files(), stored, origin, exchange.deadline(), reader);
     }
 
     /** DuckDB would be given whole columns, of which a sorted day has a short time in a few pages. */

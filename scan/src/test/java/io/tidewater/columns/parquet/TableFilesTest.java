@@ -58,6 +58,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnMetaData;
@@ -531,8 +532,8 @@ class TableFilesTest {
                 for (int meter = 0; meter < 2_000; meter++) {
                     Object key = keyOf.apply(meter);
                     ColumnFilter named = new ColumnFilter(3, null, null, List.of(key));
-                    boolean passes =
-                            footer.mayHaveKeysOf(new RowFilter(schema.columns(), List.of(named), List.of(), _ -> {}));
+                    boolean passes = footer.mayHaveKeysOf(
+                            source, new RowFilter(schema.columns(), List.of(named), List.of(), _ -> {}));
                     assertThat(passes || !own.contains(key)).isTrue();
                     otherKeysPassed += passes && !own.contains(key) ? 1 : 0;
                 }
@@ -540,6 +541,40 @@ class TableFilesTest {
         }
         assertThat(inOrder).hasSize(240_000).isSorted();
         assertThat(otherKeysPassed).isLessThan(12 * 2_000 / 100);
+    }
+
+    @Test
+    void aFooterLeavesTheFilterOfKeysInItsFile_whereDamageIsNoticed() throws IOException {
+        Schema schema = SampleRows.schema(3, BIGINT, INTEGER);
+        TableDefinition table = SampleRows.table(1, 0, 3, schema).toBuilder()
+                .clusterBy(List.of(4))
+                .build();
+        BatchBuilder rows = new BatchBuilder(schema.columns());
+        IntStream.range(0, 75_000).forEach(meter -> rows.addRow((long) meter, meter % 50));
+        Written sealed = seal(table, List.of(new HotBatch(0, 1, rows.buildForWrite(), 0, 75_000)));
+        Path path = sort(table, List.of(sealed), new Sorting(1, 4, List.of()), PositionRanges.EMPTY)
+                .getFirst()
+                .path();
+        LongFunction<RowFilter> naming = key -> new RowFilter(
+                schema.columns(), List.of(new ColumnFilter(3, null, null, List.of(-key, key))), List.of(), _ -> {});
+
+        try (FileSource source = new FileSource(path)) {
+            Footer footer = Footer.read(source);
+            assertThat(footer.weightBytes()).isLessThan(32 << 10);
+            int othersPassed = 0;
+            for (long key = 0; key < 75_000; key += 15) {
+                assertThat(footer.mayHaveKeysOf(source, naming.apply(key))).isTrue();
+                othersPassed += footer.mayHaveKeysOf(source, naming.apply(75_000 + key)) ? 1 : 0;
+            }
+            assertThat(othersPassed).isLessThan(100);
+
+            // As Base64, these say that no key is there.
+            byte[] damaged = new byte[(int) Files.size(path)];
+            Arrays.fill(damaged, (byte) 'A');
+            Files.write(path, damaged);
+            assertThatThrownBy(() -> footer.mayHaveKeysOf(source, naming.apply(7)))
+                    .isInstanceOf(IOException.class);
+        }
     }
 
     /** Stored files have such filters, so a key must pass them in every release. */

@@ -15,6 +15,7 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.EngineStatement;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.task.ScanProtocol.StoredFile;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.node.MemoryPool;
 import java.time.Instant;
@@ -130,6 +131,31 @@ class ScanMemoryTest extends ScanFixture {
 
         assertThat(opened).hasPositiveValue();
         assertThat(patience.hasPassed()).isFalse();
+    }
+
+    @Test
+    void aTaskCountsItsFooters_andTakesAsFewFilesAtATimeAsFit() {
+        for (int file = 0; file < 40; file++) {
+            write(1, 20);
+            table.seal("n1");
+        }
+        List<StoredFile> stored = table.version(0).files().stream()
+                .map(file -> new StoredFile(file.key(), file.sizeBytes(), file.rowCount()))
+                .toList();
+        MemoryPool pool = new MemoryPool(2 << 20);
+        OpenFiles.Shared shared = OpenFiles.Shared.of(nodes.getFirst().cache, 0, pool);
+        List<StoredFile> read = new ArrayList<>();
+
+        OpenFiles.inRounds(shared, stored, OpenFiles.inStore(shared, false, soon(), () -> {}), soon(), files -> {
+            long bytes = files.prepare((_, footer) -> footer.weightBytes()).stream()
+                    .mapToLong(Integer::longValue)
+                    .sum();
+            assertThat(pool.lentBytes()).isEqualTo(bytes).isLessThan(pool.stepBytes() / 4);
+            read.addAll(files.stored());
+        });
+
+        assertThat(read).isEqualTo(stored);
+        assertThat(pool.lentBytes()).isZero();
     }
 
     private void writeTexts(int batches, int rows, int textBytes) {

@@ -30,7 +30,7 @@ public interface Scrubbing {
     /** Whether the store has no more of a purged table than its tombstone and notes of copies. */
     boolean isGone(long tableId);
 
-    /** Completes when the merges that this node is running now have ended. */
+    /** Completes when the merges that this node is running now have ended, and its writes of directories of keys. */
     CompletableFuture<?> whenMergesEnd();
 
     /** Replaces this node's copies of the table's versions from before an ERASE was removed. False if it cannot yet. */
