@@ -12,4 +12,4 @@ A request that the node has given up, and that the store applies much later, is 
 
 **Cost.** `erased` may wait for one round on each node, which is about 10 s and one day's directory.
 
-**Test.** `LakeScrubbingTest.aDeposedCommitterIsNotSettledWhileItMayStillWriteADirectoryOfKeys`. It holds the round at its first request to the store, and not at the write.
+**Test.** `LakeScrubbingTest.aDeposedCommitterIsNotSettledWhileItMayStillWriteADirectoryOfKeys`. It fails on the earlier code. It holds the round at its first request to the store, and not at the write.

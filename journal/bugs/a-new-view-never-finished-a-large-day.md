@@ -12,7 +12,7 @@
 - A job that does not fit or finish as a whole is followed by jobs with half the rows and twice the time.
 - A fold is halved by its pieces, and the results are kept apart. A leader's saves and merges of pieces take fewer too.
 - A sort or merge was already halved when memory or the cache had no room. It now also is when it fills the disk or outlasts its time.
-- Failing slices are in `system.failures` after 3 s.
+- A slice that fails or is being halved is in `system.failures` at once.
 
 Halving a whole job and starting it again was rejected: one row that never fits would have cost an upload for each row before it.
 
@@ -21,4 +21,4 @@ A failure at the least size is tried again unchanged, after a pause that grows, 
 
 **Cost.** A stage that has been halved copies up to 256 MiB to the disk for each job, and has more pieces. Each try that outgrows memory still ends the engine's process. No format or message changed.
 
-**Test.** `LayersTest.aDayThatDoesNotFitIsMadeInHalves_whoseMergeIsNotTriedForEver`, `LayersTest.aRowThatNeverFitsIsShownAsAFailure` and `FoldJobsTest`. No test covers a job's time running out, a sort on a full disk, or a leader's save that is too large.
+**Test.** `LayersTest.aDayThatDoesNotFitIsMadeInHalves_whoseMergeIsNotTriedForEver`, `LayersTest.aRowThatNeverFitsIsShownAsAFailure` and `FoldJobsTest`. The first two fail on the earlier code. On real nodes, the tester's case passes, and so does a view over one INSERT of the same rows on nodes of 1 GiB. No test covers a job's time running out, a sort on a full disk, or a leader's save that is too large.

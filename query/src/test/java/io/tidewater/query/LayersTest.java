@@ -29,6 +29,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,6 +52,7 @@ class LayersTest {
     private final List<Cut> cuts = new ArrayList<>();
     private final AtomicLong fetchedBytes = new AtomicLong();
     private final AtomicLong refusedPieces = new AtomicLong();
+    private final Set<String> shownMeanwhile = ConcurrentHashMap.newKeySet();
     private volatile long mostPieceBytes = Long.MAX_VALUE;
     private Random random = new Random(1);
     private StageCluster cluster;
@@ -83,6 +86,9 @@ class LayersTest {
                         if (file.sizeBytes() > mostPieceBytes) {
                             refusedPieces.incrementAndGet();
                             throw new TidewaterException(ErrorCode.TOO_LARGE, "No room for so large a piece");
+                        }
+                        if (refusedPieces.get() > 0) {
+                            shownMeanwhile.addAll(failingWork());
                         }
                         super.putFile(key, file, deadline);
                     }
@@ -160,12 +166,12 @@ class LayersTest {
         cluster.awaitCaughtUp(Readings.INDEX.id());
         cluster.awaitSaved(MINUTES_STORAGE, INDEX_STORAGE);
 
-        assertThat(refusedPieces).hasPositiveValue();
+        assertThat(shownMeanwhile).anyMatch(work -> work.contains("in smaller parts"));
         assertThat(cluster.manifest(MINUTES_STORAGE).allPieces()).hasSizeBetween(2, 64);
         check(Readings.PER_MINUTE, table.cut());
         checkSearch("NOT absent", table.cut());
         assertThat(table.queriedRows).hasValue(0);
-        assertThat(failingWork()).isEmpty();
+        StageCluster.await("nothing is shown as failing", () -> failingWork().isEmpty());
     }
 
     @Test

@@ -148,7 +148,7 @@ public final class SliceMaker {
             for (BatchStream portion = portions.next(); portion != null; portion = portions.next()) {
                 if (isHalved) {
                     try (Piece spooled = maker.spool(portion, columns)) {
-                        halving.run(spooled, columns, work, misfits::failed);
+                        halving.run(spooled, columns, work, misfits::failedLastingly);
                     }
                     continue;
                 }
@@ -160,7 +160,7 @@ public final class SliceMaker {
                             || !halving.halve(portions.portionRows())) {
                         throw e;
                     }
-                    misfits.failed(e);
+                    misfits.failedLastingly(e);
                     return null;
                 }
             }

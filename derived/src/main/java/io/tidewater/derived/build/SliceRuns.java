@@ -1,7 +1,6 @@
 package io.tidewater.derived.build;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.store.Edit;
 import io.tidewater.derived.store.Layer;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +29,13 @@ final class SliceRuns implements AutoCloseable {
 
     private static final int MAX_DOUBLINGS = 11;
 
-    /** The tracker shows a failure once it hears that it has lasted, and the next try may be far off. */
-    private static final long SHOW_MILLIS = 3_100;
-
     private record Place(long layerId, Days days, Slice.State state) {
         static Place of(Layer layer, Slice slice) {
             return new Place(layer.id(), slice.days(), slice.state());
         }
     }
 
-    private record Failure(String message, int count, Deadline retryAt, Deadline showAt, long share) {}
+    private record Failure(String message, int count, Deadline retryAt, long share) {}
 
     private final Derivation stage;
     private final Threads waiting;
@@ -50,7 +45,6 @@ final class SliceRuns implements AutoCloseable {
     private final Map<Place, Long> begun = new ConcurrentHashMap<>();
 
     private final Map<Place, Failure> failures = new ConcurrentHashMap<>();
-    private final AtomicReference<@Nullable Failure> unshown = new AtomicReference<>();
     private final AtomicLong ended = new AtomicLong();
 
     SliceRuns(Derivation stage, Threads waiting, FailureTracker tracker) {
@@ -75,14 +69,8 @@ final class SliceRuns implements AutoCloseable {
                 .removeIf(place -> manifest.allLayers().stream()
                         .noneMatch(layer -> layer.slicesIn(place.days).stream()
                                 .anyMatch(slice -> Place.of(layer, slice).equals(place))));
-        Failure toShow = unshown.get();
         if (failures.isEmpty() && begun.isEmpty()) {
             tracker.succeeded();
-        } else if (toShow != null
-                && toShow.showAt.hasPassed()
-                && unshown.compareAndSet(toShow, null)
-                && failures.containsValue(toShow)) {
-            tracker.failed(new TidewaterException(ErrorCode.UNAVAILABLE, toShow.message));
         }
         return failures.isEmpty() ? Task.SLEEP : RETRY_MILLIS;
     }
@@ -105,7 +93,7 @@ final class SliceRuns implements AutoCloseable {
 
     /** A part of some work has not fitted, and the work goes on in smaller ones. */
     void noteMisfit(Throwable failure) {
-        tracker.failed(failure);
+        tracker.failedLastingly(failure);
     }
 
     boolean isBusy(Layer layer) {
@@ -159,15 +147,13 @@ final class SliceRuns implements AutoCloseable {
             if (PortionHalving.doesNotFit(cause)) {
                 share.halve(share.size());
             }
-            tracker.failed(cause);
-            Failure next = new Failure(
-                    message,
-                    count,
-                    Deadline.afterMillis(RETRY_MILLIS << doublings),
-                    Deadline.afterMillis(SHOW_MILLIS),
-                    share.size());
-            failures.put(place, next);
-            unshown.set(next);
+            failures.put(
+                    place, new Failure(message, count, Deadline.afterMillis(RETRY_MILLIS << doublings), share.size()));
+            if (cause.code().isTransient()) {
+                tracker.failed(cause);
+            } else {
+                tracker.failedLastingly(cause);
+            }
         }
         begun.remove(place);
         ended.incrementAndGet();

@@ -46,7 +46,16 @@ public final class FailureTracker implements AutoCloseable {
         return error;
     }
 
-    public synchronized void failed(Throwable failure) {
+    public void failed(Throwable failure) {
+        failed(failure, LASTING_MILLIS);
+    }
+
+    /** For a failure that no outage explains, and whose next try may be far off. It is reported at once. */
+    public void failedLastingly(Throwable failure) {
+        failed(failure, 0);
+    }
+
+    private synchronized void failed(Throwable failure, long lastingMillis) {
         if (closed) {
             return;
         }
@@ -59,7 +68,7 @@ public final class FailureTracker implements AutoCloseable {
             loggedBug = known.code() == ErrorCode.INTERNAL;
             report(name(), known);
         }
-        if (nowMillis - sinceMillis >= LASTING_MILLIS && background.lasting.add(this)) {
+        if (nowMillis - sinceMillis >= lastingMillis && background.lasting.add(this)) {
             LOG.warn("{} keeps failing, and will be tried until it works: {}", name(), error);
         }
     }
