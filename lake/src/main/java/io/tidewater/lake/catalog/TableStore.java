@@ -49,6 +49,7 @@ public final class TableStore {
     private static final long FIRST_PATIENCE_MILLIS = 500;
 
     private static final long MAX_PATIENCE_MILLIS = 16_000;
+    private static final int PATIENCE_IN_LOOKS = 6;
 
     private static final long STATE_BYTES_AT_ONCE = 8 << 20;
 
@@ -149,8 +150,11 @@ public final class TableStore {
             if (!absent.isEmpty()) {
                 throw new AbsentObjects(store.address(), absent);
             }
-            // A PUT that is given up costs two more round trips, so it gets longer than the look has just taken.
-            patienceMillis = Math.max(patienceMillis, 2 * (leftMillis - deadline.remainingMillis()));
+            // A PUT that is given up costs a read and another look, and a slow store's times scatter widely.
+            long lookMillis = leftMillis - deadline.remainingMillis();
+            patienceMillis = Math.max(
+                    patienceMillis,
+                    Math.max(2 * lookMillis, Math.min(PATIENCE_IN_LOOKS * lookMillis, 2 * MAX_PATIENCE_MILLIS)));
             approval.run();
             deadline = Deadline.afterMillis(leftMillis);
             Optional<String> etag = store.putIf(

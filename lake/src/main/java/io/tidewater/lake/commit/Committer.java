@@ -31,7 +31,6 @@ import java.util.function.Consumer;
 public final class Committer implements AutoCloseable {
     private static final int MAX_QUEUED = 8_192;
     private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
-    private static final long MAX_TIMEOUT_MILLIS = 240_000;
 
     /**
      * When a table gets so few rows that all nodes seal them at one moment, a <em>trickle</em>: how long the first file
@@ -109,9 +108,6 @@ public final class Committer implements AutoCloseable {
     private volatile boolean mustFence;
     private volatile boolean hasFenced;
     private volatile long tricklesUntilMillis = Long.MIN_VALUE;
-
-    /** For the next round. A slow store must get the time that it needs in the end. The task owns it. */
-    private long timeoutMillis = COMMIT_TIMEOUT_MILLIS;
 
     // Guarded by this.
     private List<Request> queue = new ArrayList<>();
@@ -278,12 +274,9 @@ public final class Committer implements AutoCloseable {
                     table,
                     changes,
                     () -> uploaded.removeAll(announcedSeals.awaitUploads(changes)),
-                    Deadline.afterMillis(timeoutMillis));
+                    Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
             commits.increment();
             long tookMillis = Threads.nowMillis() - startMillis;
-            if (changes.stream().anyMatch(change -> !change.uploads().isEmpty())) {
-                timeoutMillis = Math.clamp(3 * tookMillis, COMMIT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
-            }
             restAfter(tookMillis);
             commitMillis.add(tookMillis);
             commitTimes.recordNanos(tookMillis * 1_000_000);
@@ -306,7 +299,6 @@ public final class Committer implements AutoCloseable {
             fenceIfDue();
             return Task.SLEEP;
         } catch (RuntimeException e) {
-            timeoutMillis = Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS);
             batch.forEach(request -> request.verdict().completeExceptionally(e));
             if (TidewaterException.from(e).code().isTransient() || CorruptObjects.isCauseOf(e)) {
                 // The PUT may have landed, or a file be mended. So the next round reads the pointer, unasked.
@@ -318,7 +310,7 @@ public final class Committer implements AutoCloseable {
 
     private void fenceIfDue() {
         if (mustFence && !hasFenced) {
-            hasFenced = writer.fencePredecessors(Deadline.afterMillis(timeoutMillis));
+            hasFenced = writer.fencePredecessors(Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
             if (!hasFenced) {
                 submit(new TableUpdate.Fence());
             }

@@ -41,6 +41,10 @@ public final class TableWriter {
 
     private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
     private static final long RETRY_MILLIS = 10;
+
+    /** How long the committer waits for one step while the store is up. */
+    private static final long STEP_MILLIS = 240_000;
+
     private static final long LAST_LOOK_MILLIS = 30_000;
     private static final long RELOCATE_MILLIS = 60_000;
 
@@ -130,6 +134,8 @@ public final class TableWriter {
     /**
      * Takes the definition too, if it is newer, and refuses a change whose uploads the store lacks. If this fails, the changes may be
      * committed all the same, now or later.
+     *
+     * @param deadline for the committer, it ends only waits for other nodes, further attempts, and an outage. See {@link #forStep}
      */
     public Result commit(TableDefinition table, List<TableUpdate> changes, Deadline deadline) {
         return commit(table, changes, () -> {}, deadline);
@@ -171,14 +177,14 @@ public final class TableWriter {
         // Both are taken before the pointer is read, so that no commit in between makes it look old.
         Seen seen = rollbackDetector.highestSeenCommit(deadline);
         KnownVersion known = catalog.newest(tableId);
-        TableStore.Head head = lastHead == null ? readHead(deadline) : lastHead;
+        TableStore.Head head = lastHead == null ? readHead(forStep(deadline)) : lastHead;
         lastHead = null;
         if (head.pointer().incarnation() > incarnation) {
             // Other nodes need not read the pointer, and the controller goes on without a record that is not its own.
             announce(true);
         }
         requireNotFenced(head.pointer());
-        KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
+        KnownVersion base = catalog.follow(tableId, head.pointer(), forStep(deadline));
         boolean lacksSeen = base != null
                 && (CommitHighWaterMark.countIn(base.root()) < seen.records()
                         || head.pointer().commit().version() < seen.version());
@@ -201,7 +207,7 @@ public final class TableWriter {
             relocate(base.root(), head);
             return null;
         }
-        CommitPlan plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
+        CommitPlan plan = new CommitPlan(base.root(), ref -> base.entries(ref, forStep(deadline)), settings);
         plan.offer(new TableUpdate.Define(table));
         List<Boolean> taken = changes.stream()
                 .map(change -> change.uploads().stream().noneMatch(absent::contains) && plan.offer(change))
@@ -215,6 +221,26 @@ public final class TableWriter {
             return new Result(head.pointer().commit().version(), taken, List.of(), Set.of());
         }
         return write(plan, head, taken, beforeLook, deadline);
+    }
+
+    /**
+     * A commit that is given up starts again from nothing, with more to do, so on a slow store none would end. Each of the committer's
+     * steps therefore has its own time. Reads and conditional PUTs still fail as soon as the store is known to be down.
+     */
+    private Deadline forStep(Deadline deadline) {
+        return term == NO_TERM ? deadline : Deadline.afterMillis(STEP_MILLIS);
+    }
+
+    /** A PUT would wait out an outage, so it gets more time only while the store is up. */
+    private void put(String key, byte[] bytes, Deadline deadline) {
+        try {
+            store.objects().put(key, bytes, deadline);
+        } catch (TidewaterException e) {
+            if (store.objects().isKnownDown()) {
+                throw e;
+            }
+            store.objects().put(key, bytes, forStep(deadline));
+        }
     }
 
     /** A copy from before the table was created has no pointer. */
@@ -284,7 +310,7 @@ public final class TableWriter {
         ObjectStore objects = store.objects();
         CommitPlan.Prepared next = plan.prepare(nonce, System.currentTimeMillis(), objects::locationOf);
         Threads.inParallel(next.objects().entrySet(), object -> {
-            objects.put(object.getKey(), object.getValue(), deadline);
+            put(object.getKey(), object.getValue(), deadline);
             return object.getKey();
         });
         beforeLook.run();
@@ -293,10 +319,10 @@ public final class TableWriter {
                 .toList();
         String root = ObjectKeys.root(tableId, pointer.commit());
         Runnable approval = rollbackDetector.askAbout(root);
-        TableStore.Head after = store.swap(tableId, head, pointer, newKeys, approval, deadline);
+        TableStore.Head after = store.swap(tableId, head, pointer, newKeys, approval, forStep(deadline));
         // The PUT alone may have gone to a copy with the same pointer. That lacks the root, so nobody can follow it.
         if (!after.pointer().equals(pointer)
-                || !objects.absent(List.of(root), LAST_LOOK_MILLIS).isEmpty()) {
+                || !objects.absent(List.of(root), forStep(Deadline.afterMillis(LAST_LOOK_MILLIS)).remainingMillis()).isEmpty()) {
             return null;
         }
         lastHead = after;
@@ -317,7 +343,7 @@ public final class TableWriter {
             return hasCommitted;
         }
         lastHead = null;
-        TableStore.Head after = store.swap(tableId, head, own, deadline);
+        TableStore.Head after = store.swap(tableId, head, own, forStep(deadline));
         lastHead = after.pointer().equals(own) ? after : null;
         return lastHead != null;
     }

@@ -27,6 +27,8 @@ final class HedgedAttempts<T> implements AutoCloseable {
     /** The oldest comes first. */
     private final Deque<Future<T>> running = new ArrayDeque<>();
 
+    private long lastFailureMillis;
+
     HedgedAttempts(Executor executor, Callable<T> attempt) {
         this.finished = new ExecutorCompletionService<>(executor);
         this.attempt = attempt;
@@ -46,6 +48,11 @@ final class HedgedAttempts<T> implements AutoCloseable {
     /** The time since this copy was sent. */
     long millisOf(Future<T> copy) {
         return Deadline.nowMillis() - Objects.requireNonNull(sentAtMillis.get(copy));
+    }
+
+    /** How long the latest copy that failed had taken. */
+    long lastFailureMillis() {
+        return lastFailureMillis;
     }
 
     int count() {
@@ -69,6 +76,7 @@ final class HedgedAttempts<T> implements AutoCloseable {
                 next.get();
                 return next;
             } catch (ExecutionException e) {
+                lastFailureMillis = millisOf(next);
                 if (running.isEmpty()) {
                     throw e.getCause() instanceof RuntimeException failure ? failure : TidewaterException.from(e);
                 }

@@ -66,6 +66,10 @@ final class RequestGate {
         admitWaiters();
     }
 
+    synchronized long refusalMillis() {
+        return window.refusalMillis();
+    }
+
     synchronized int windowSize() {
         return window.size();
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,11 @@ public final class StorePolicy implements AutoCloseable {
 
     /** A store that has turned late explains an upload's silence for so many of its delays. A copy would only halve the link. */
     private static final int COPY_DELAYS = 4;
+
+    /** How many copies of a tiny urgent request may be out while the store is slow to refuse. */
+    private static final int MAX_COPIES = 3;
+
+    private static final int TINY_BYTES = 64 << 10;
 
     private static final int OFFER_TIMEOUTS = 6;
 
@@ -128,6 +134,10 @@ public final class StorePolicy implements AutoCloseable {
         metrics.gauge("store_requests_in_flight" + labels, "Requests in flight", gate::inFlight);
         metrics.gauge("store_requests_waiting" + labels, "Requests waiting for a slot", gate::waiting);
         executor.submit(health::probeWhileInDoubt);
+    }
+
+    RequestGate gate() {
+        return gate;
     }
 
     public boolean isKnownDown() {
@@ -228,7 +238,8 @@ public final class StorePolicy implements AutoCloseable {
         boolean read = request.mode() == Mode.READ;
         Hedging hedging = hedgingOf(request, priority);
         boolean hedged = false;
-        try (HedgedAttempts<T> hedgedAttempts = new HedgedAttempts<>(executor, request.attempt()::get)) {
+        HedgedAttempts<T> hedgedAttempts = new HedgedAttempts<>(executor, request.attempt()::get);
+        try (hedgedAttempts) {
             send(hedgedAttempts);
             Future<T> first = null;
             if (hedging != null && hedging.delayMillis() < STALL_MILLIS) {
@@ -243,7 +254,7 @@ public final class StorePolicy implements AutoCloseable {
             if (first == null) {
                 first = upload
                         ? awaitUpload(request, hedgedAttempts, patience, callers)
-                        : awaitAnswer(hedgedAttempts, patience, read);
+                        : awaitAnswer(request, priority, hedgedAttempts, patience);
             }
             long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             if (upload) {
@@ -255,9 +266,16 @@ public final class StorePolicy implements AutoCloseable {
             }
             health.timed(millis);
             health.answered();
-            gate.adjust(RequestWindow::succeeded);
+            gate.adjust(window -> {
+                window.succeeded();
+                window.answeredAfter(millis);
+            });
             return first.resultNow();
         } catch (AttemptFailure failure) {
+            // The time of a large body is the link's, which more requests would only divide.
+            if (failure.kind() == Kind.THROTTLED && request.sizeBytes() <= TINY_BYTES) {
+                gate.adjust(window -> window.throttledAfter(hedgedAttempts.lastFailureMillis()));
+            }
             // A caller's short deadline says nothing about the store.
             if (failure.kind() != Kind.TIMED_OUT || !callers.hasPassed()) {
                 note(failure);
@@ -291,17 +309,47 @@ public final class StorePolicy implements AutoCloseable {
         hedgedAttempts.send();
     }
 
-    private <T> Future<T> awaitAnswer(HedgedAttempts<T> hedgedAttempts, AttemptTimer patience, boolean endsInOutage)
+    /**
+     * If refusals take seconds, then the unluckiest of a commit's requests takes a minute to get through one attempt after another.
+     * So its attempts overlap, as far as the window has room.
+     */
+    private <T> Future<T> awaitAnswer(
+            Request<T> request, Priority priority, HedgedAttempts<T> hedgedAttempts, AttemptTimer patience)
             throws InterruptedException {
-        while (true) {
-            Future<T> answered = hedgedAttempts.await(patience.deadline().atMostMillis(STALL_MILLIS));
-            if (answered != null) {
-                return answered;
+        boolean read = request.mode() == Mode.READ;
+        boolean mayOverlap = priority == Priority.URGENT
+                && request.sizeBytes() <= TINY_BYTES
+                && !pace.isNarrow()
+                && (read || (request.mode() == Mode.WRITE && request.sizeBytes() > 0));
+        int ownSlots = hedgedAttempts.count();
+        int moreSlots = 0;
+        try {
+            while (true) {
+                Future<T> answered = hedgedAttempts.await(patience.deadline().atMostMillis(STALL_MILLIS));
+                if (answered != null) {
+                    return answered;
+                }
+                health.stalled();
+                if (patience.deadline().hasPassed() || (read && health.isDown())) {
+                    throw timedOut();
+                }
+                if (mayOverlap
+                        && hedgedAttempts.count() < MAX_COPIES
+                        && !health.isDown()
+                        && gate.refusalMillis() >= STALL_MILLIS) {
+                    if (hedgedAttempts.count() >= ownSlots + moreSlots) {
+                        if (!gate.tryEnter(priority)) {
+                            continue;
+                        }
+                        moreSlots++;
+                    }
+                    (read ? hedgedReads : hedgedWrites).increment();
+                    send(hedgedAttempts);
+                    patience.restart();
+                }
             }
-            health.stalled();
-            if (patience.deadline().hasPassed() || (endsInOutage && health.isDown())) {
-                throw timedOut();
-            }
+        } finally {
+            IntStream.range(0, moreSlots).forEach(_ -> gate.leave());
         }
     }
 

@@ -39,6 +39,7 @@ record S3ObjectStore(
         implements ObjectStore {
     private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
     private static final int MAX_KEYS_IN_DELETE = 1_000;
+    private static final int MAX_THROTTLED_PUTS = 7;
 
     @Override
     public ObjectStore at(Priority other) {
@@ -105,21 +106,29 @@ record S3ObjectStore(
 
     @Override
     public Optional<String> putIf(String key, byte[] bytes, @Nullable String etag, Deadline deadline) {
-        try {
-            bytesWritten.add(bytes.length);
-            Optional<String> taken = perform(
-                    Mode.ONCE, "replace " + key, bytes.length, () -> calls.putIf(key, bodyOf(bytes), etag), deadline);
-            conditionalPuts.reset(key);
-            return taken;
-        } catch (TidewaterException e) {
-            // After silence the PUT may well have landed, so the caller reads back at once.
-            if (e.getCause() instanceof AttemptFailure failure
-                    && failure.getCause() instanceof AwsServiceException
-                    && (conditionalPuts.pauseAfterError(key) || failure.kind() == AttemptFailure.Kind.REFUSED)) {
-                throw e;
+        for (int sent = 1; ; sent++) {
+            try {
+                bytesWritten.add(bytes.length);
+                Optional<String> taken = perform(
+                        Mode.ONCE, "replace " + key, bytes.length, () -> calls.putIf(key, bodyOf(bytes), etag), deadline);
+                conditionalPuts.reset(key);
+                return taken;
+            } catch (TidewaterException e) {
+                // After silence the PUT may well have landed, so the caller reads back at once.
+                if (e.getCause() instanceof AttemptFailure failure
+                        && failure.getCause() instanceof AwsServiceException error) {
+                    boolean hasLasted = conditionalPuts.pauseAfterError(key);
+                    // Only the store itself asks for fewer requests. A bare 503 may be a gateway's, during a failover to a copy.
+                    if (error.isThrottlingException() && sent < MAX_THROTTLED_PUTS && !deadline.hasPassed()) {
+                        continue;
+                    }
+                    if (hasLasted || failure.kind() == AttemptFailure.Kind.REFUSED) {
+                        throw e;
+                    }
+                }
+                LOG.info("The outcome is unknown. {}", e.getMessage());
+                return Optional.empty();
             }
-            LOG.info("The outcome is unknown. {}", e.getMessage());
-            return Optional.empty();
         }
     }
 

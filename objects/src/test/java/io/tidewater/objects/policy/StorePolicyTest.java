@@ -56,6 +56,19 @@ class StorePolicyTest {
     }
 
     @Test
+    void aStoreThatThrottlesSlowlyKeepsTheRateOfTheFloor() {
+        RequestWindow window = new RequestWindow(100, 0);
+        for (int second = 0; second < 200; second++) {
+            window.throttledAfter(second < 50 ? 2_010 : 20);
+            window.pushedBack(second * SECOND);
+            if (second == 49) {
+                assertThat(window.size()).isEqualTo(64);
+            }
+        }
+        assertThat(window.size()).isEqualTo(8);
+    }
+
+    @Test
     void windowShrinksOnceForABurstAndGrowsBack() {
         RequestWindow window = new RequestWindow(100, 0);
         IntStream.range(0, 50).forEach(_ -> window.pushedBack(0));
@@ -92,6 +105,20 @@ class StorePolicyTest {
         }
         assertThat(order).containsExactly(URGENT, BACKLOG, BACKGROUND);
         assertThat(gate.inFlight()).isZero();
+    }
+
+    @Test
+    void attemptsOverlapOnceTheStoreIsSlowToRefuse() {
+        try (StorePolicy policy = new StorePolicy(64, 600_000, () -> {}, new Metrics(), "")) {
+            // The usual hedge is stuck too.
+            AtomicInteger stuck = new AtomicInteger();
+            Supplier<String> attempt = () -> stuck.incrementAndGet() < 3 ? hang(new CountDownLatch(1)) : "answer";
+            policy.gate().adjust(window -> window.throttledAfter(8_000));
+
+            assertThat(policy.perform(new Request<>(Mode.READ, "read", 0, attempt), URGENT, NEVER))
+                    .isEqualTo("answer");
+            assertThat(policy.gate().inFlight()).isZero();
+        }
     }
 
     @Test

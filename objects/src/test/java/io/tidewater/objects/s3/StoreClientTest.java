@@ -157,6 +157,26 @@ class StoreClientTest {
         assertThat(store.get("pointer", later()).orElseThrow().bytes()).isEqualTo(bytes("2"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"SlowDown, true, 3", "ServiceUnavailable, false, 1"})
+    void aConditionalPutIsRepeatedOnlyIfTheStoreItselfAsksForFewerRequests(String code, boolean isTaken, int sent)
+            throws IOException {
+        AtomicInteger puts = new AtomicInteger();
+        ObjectStore throttling = connectToMock(request -> {
+            if (!request.getRequestMethod().equals("PUT")) {
+                reply(request, 404, "<Error><Code>NoSuchKey</Code></Error>");
+            } else if (puts.incrementAndGet() < 3) {
+                reply(request, 503, "<Error><Code>%s</Code></Error>".formatted(code));
+            } else {
+                request.getResponseHeaders().add("ETag", "\"taken\"");
+                reply(request, 200, "");
+            }
+        });
+
+        assertThat(throttling.putIf("pointer", bytes("1"), null, later()).isPresent()).isEqualTo(isTaken);
+        assertThat(puts).hasValue(sent);
+    }
+
     @Test
     void conditionalPutsThatGetErrorsPauseLongerEachTimeAndThenGiveTheReason() throws IOException {
         AtomicInteger puts = new AtomicInteger();
