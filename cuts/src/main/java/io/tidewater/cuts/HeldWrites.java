@@ -72,6 +72,8 @@ final class HeldWrites implements WriteGate {
     private final Cluster cluster;
     private final Map<Erasures.Hold, Notice> notices = new ConcurrentHashMap<>();
 
+    private final SavedHolds saved;
+
     private final Set<Write> underWay = ConcurrentHashMap.newKeySet();
 
     private record Write(long tableId, CompletableFuture<Void> end) {}
@@ -79,6 +81,15 @@ final class HeldWrites implements WriteGate {
     HeldWrites(NodeContext node, Cluster cluster) {
         this.node = node;
         this.cluster = cluster;
+        this.saved = new SavedHolds(node.directory());
+        saved.read().forEach(this::keep);
+        Task tidying = node.background()
+                .task(
+                        "Deleting the keys that an ERASE held back",
+                        Background.NO_TABLE,
+                        Thread::startVirtualThread,
+                        this::tidy)
+                .atMostEvery(RETRY_MILLIS);
         Task asking = node.background()
                 .task(
                         "Asking which rows an ERASE holds back",
@@ -89,9 +100,39 @@ final class HeldWrites implements WriteGate {
         node.peers().serve(TELL, (notice, _) -> hear(notice));
         node.peers().serve(ASK, (question, _) -> CompletableFuture.completedFuture(answer(question)));
         cluster.subscribe(state -> {
-            notices.values().removeIf(notice -> isOver(notice, state));
+            if (state.incarnation() != 0) {
+                notices.values().removeIf(notice -> isOver(notice, state));
+                tidying.wake();
+            }
             asking.wake();
         });
+    }
+
+    private long tidy() {
+        synchronized (saved) {
+            saved.keepOnly(notices.values().stream()
+                    .filter(notice -> !hasEnded(notice))
+                    .toList());
+        }
+        return Task.SLEEP;
+    }
+
+    /** The ERASE's own edit is a later revision, so keys that come late never reach a disk that has been scrubbed. */
+    private void save(Notice notice) {
+        synchronized (saved) {
+            Notice kept = notices.get(notice.hold);
+            if (isNew(notice) && kept != null && !hasEnded(kept)) {
+                saved.save(kept);
+                if (!isNew(notice)) {
+                    saved.delete(kept);
+                }
+            }
+        }
+    }
+
+    private boolean isNew(Notice notice) {
+        TablePlacement table = cluster.state().tables().get(notice.tableId);
+        return table != null && table.definition().revision() <= notice.revision;
     }
 
     /** A notice misses a node that is down or cut off, and its hold stands for as long as the store is down. */
@@ -148,8 +189,12 @@ final class HeldWrites implements WriteGate {
 
     private CompletableFuture<Empty> hear(Notice notice) {
         keep(notice);
-        if (!notice.confirms) {
+        if (notice.keys == null || (!notice.confirms && cluster.featureLevel() < SavedHolds.LEVEL)) {
             return CompletableFuture.completedFuture(Empty.VALUE);
+        }
+        if (!notice.confirms) {
+            return CompletableFuture.runAsync(() -> save(notice), Thread::startVirtualThread)
+                    .thenApply(_ -> Empty.VALUE);
         }
         TablePlacement known = cluster.state().tables().get(notice.tableId);
         CompletableFuture<?> heard = known != null && known.definition().revision() >= notice.revision

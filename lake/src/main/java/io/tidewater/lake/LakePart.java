@@ -9,6 +9,7 @@ import io.tidewater.lake.catalog.DefinitionCopies;
 import io.tidewater.lake.catalog.DefinitionObjects;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.PeerCopies;
 import io.tidewater.lake.catalog.PeerPlanners;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.SavedVersion;
@@ -113,6 +114,7 @@ public final class LakePart implements AutoCloseable {
         this.store = store;
         DefinitionCopies copies =
                 new DefinitionCopies(node.directory(), store, cache, cluster::state, cluster::featureLevel);
+        PeerCopies.connect(copies, node, cluster, threads);
         this.definitionObjects =
                 new DefinitionObjects(store, copies, node.bytesFor(MemoryShare.DELETED_POSITIONS), threads);
         this.copying = node.background()

@@ -66,6 +66,7 @@ class DeletedPositionsTest {
         assertThat(catalog().positionsOf(positions, deadline())).isEqualTo(ByteBuffer.wrap(MANY));
 
         Files.write(copy, new byte[MANY.length]);
+        Files.write(awaitCopy(0, positions), new byte[MANY.length]);
         restart();
         assertThatThrownBy(() -> catalog().positionsOf(positions, deadline()))
                 .isInstanceOfSatisfying(TidewaterException.class, e -> {
@@ -91,20 +92,58 @@ class DeletedPositionsTest {
         assertThat(awaitCopy(1, positions)).hasBinaryContent(MANY);
     }
 
-    /** Reads should go on without the store. But a node fetches the object only from there, and only once the DELETE is in force. */
     @Test
-    void expectedFailureOfAReadInAnOutageThatBeganBeforeItsNodeHadACopy() {
-        DeletedPositions positions = upload(2);
+    void readsGoOnInAnOutageThatBeganBeforeTheDeleteCameInForceThoughItsNodeIsLost() {
+        cluster.launch(2);
+        cluster.publish();
+        DeletedPositions positions = cluster.node(2).lake().catalog().storePositions(Tables.ID, 2, MANY, deadline());
         cluster.store.beforeGet = key -> {
             if (key.equals(keyOf(positions))) {
                 throw FaultyStore.unavailable();
             }
         };
+        cluster.kill(2);
         cluster.alter(table().withDeletion(nextDeletion().withPositions(positions, 0)));
 
-        assertThatThrownBy(() -> catalog().positionsOf(positions, deadline()))
-                .isInstanceOfSatisfying(
-                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        for (LakeCluster.Node node : cluster.nodes()) {
+            assertThat(node.lake().catalog().positionsOf(positions, deadline())).isEqualTo(ByteBuffer.wrap(MANY));
+        }
+    }
+
+    @Test
+    void aCopyOfAFailedStatementOutlivesARestartButNotItsSchemaVersion() throws IOException {
+        DeletedPositions failed = upload(2);
+        restart();
+        cluster.node(1).lake().pruneDefinitionCopies();
+        assertThat(List.of(copyOf(0, failed), copyOf(1, failed))).allMatch(Files::exists);
+
+        delete();
+        DeletedPositions late = upload(2);
+        cluster.node(0).lake().pruneDefinitionCopies();
+        cluster.node(1).lake().pruneDefinitionCopies();
+
+        assertThat(List.of(copyOf(0, failed), copyOf(1, failed), copyOf(0, late), copyOf(1, late)))
+                .noneMatch(Files::exists);
+    }
+
+    @Test
+    void anEditsObjectIsOnTwoDisksBeforeItsCommitAndAScrubTakesItIfNoneCame() throws IOException {
+        DeletedPositions positions = catalog().edits().storePositions(Tables.ID, 1, MANY, deadline());
+
+        for (int node = 0; node < 2; node++) {
+            assertThat(copyOf(node, positions)).hasBinaryContent(MANY);
+            cluster.node(node).lake().pruneDefinitionCopies();
+            assertThat(copyOf(node, positions)).doesNotExist();
+        }
+    }
+
+    @Test
+    void belowLevelEightNoCopyComesBeforeItsDefinition() {
+        cluster.node(1).cluster().featureLevel = 7;
+
+        DeletedPositions positions = upload(2);
+
+        assertThat(List.of(copyOf(0, positions), copyOf(1, positions))).noneMatch(Files::exists);
     }
 
     @Test
@@ -115,8 +154,10 @@ class DeletedPositionsTest {
     }
 
     @Test
-    void aDamagedObjectIsNeverUsed() {
+    void aDamagedObjectIsNeverUsed() throws IOException {
         DeletedPositions positions = upload(2);
+        Files.write(copyOf(0, positions), new byte[MANY.length]);
+        Files.write(copyOf(1, positions), new byte[MANY.length]);
         cluster.store.put(keyOf(positions), new byte[MANY.length], deadline());
         cluster.alter(table().withDeletion(nextDeletion().withPositions(positions, 0)));
 
@@ -203,10 +244,13 @@ class DeletedPositionsTest {
     }
 
     private Path awaitCopy(int node, DeletedPositions positions) {
-        Path copy =
-                cluster.directoryOf(node).resolve("removals", keyOf(positions).replace('/', '-'));
+        Path copy = copyOf(node, positions);
         await("the node has a copy", () -> copy.toFile().length() == MANY.length);
         return copy;
+    }
+
+    private Path copyOf(int node, DeletedPositions positions) {
+        return cluster.directoryOf(node).resolve("removals", keyOf(positions).replace('/', '-'));
     }
 
     private void restart() {

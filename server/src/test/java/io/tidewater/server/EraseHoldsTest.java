@@ -14,12 +14,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,12 +41,14 @@ class EraseHoldsTest {
     private static InProcessCluster cluster;
     private static volatile Cluster controller;
     private static int tableCount;
+    private static Path root;
 
     private final AtomicInteger scans = new AtomicInteger();
     private String table;
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
+        root = directory;
         cluster = new InProcessCluster(directory, Map.of("hot.max_bytes", "128MiB"), new Interposer() {
             @Override
             public Catalog catalogForQueries(Catalog real) {
@@ -80,6 +84,14 @@ class EraseHoldsTest {
         // The controller makes one change at a time, so this table's upkeep could take the turn that the next scene
         // needs.
         run(0, "DROP TABLE @ PURGE").ok();
+        eventually(() -> savedHolds() == 0);
+    }
+
+    private static long savedHolds() {
+        return Stream.of(Objects.requireNonNull(root.toFile().listFiles()))
+                .map(node -> node.toPath().resolve("holds").toFile().list())
+                .mapToLong(names -> names == null ? 0 : names.length)
+                .sum();
     }
 
     @Test
@@ -185,14 +197,15 @@ class EraseHoldsTest {
         eventually(() -> write(1).text().contains(HELD));
     }
 
-    /** Other keys should pass. But only the nodes' memory has the erased ones. */
     @Test
-    void expectedFailureOfAnyWriteOnceAllNodesHaveRestartedAtOnceWhileAnEraseIsUndecided() {
+    void anUndecidedEraseStopsOnlyItsOwnKeysOnceAllNodesHaveRestartedAtOnce() {
         leaveEraseUndecided();
 
         restart(List.of(0, 1, 2));
 
-        eventually(() -> write(3).text().contains(HELD));
+        eventually(() -> write(3).status() == 200);
+        eventually(() -> write(1).text().contains(HELD));
+        assertThat(savedHolds()).isEqualTo(3);
     }
 
     @Test

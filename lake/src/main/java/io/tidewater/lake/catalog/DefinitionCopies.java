@@ -14,7 +14,9 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.StoredObject;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.FailureTracker;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.StreamCorruptedException;
 import java.nio.ByteBuffer;
@@ -22,7 +24,10 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
@@ -36,11 +41,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's copies of the objects that definitions name, and of the positions that a fresh cut needs of a table's edits. It fetches each as soon as it hears of it, and keeps it just as long as it is
- * named, so that its tables can be read in an outage, also after a restart. Any thread may call, and calls block.
+ * named, so that its tables can be read in an outage, also after a restart. A new object is on two nodes before anything names it, and the
+ * others can get it from those. Any thread may call, and calls block.
  */
 public final class DefinitionCopies {
     private static final String FOLDER = "removals";
     private static final long FETCH_MILLIS = 60_000;
+
+    /** An edit's object is kept this long without being named, and the newest ones up to this size. */
+    private static final long AHEAD_MILLIS = 60_000;
+
+    private static final long MAX_AHEAD_BYTES = 256 << 20;
+
+    /** The other nodes' copies. */
+    interface Others {
+        /** Returns once so many other nodes have it on disk, or no more can. */
+        void spread(StoredObject object, int disks, Deadline deadline);
+
+        /** The checked bytes. */
+        Optional<byte[]> fetch(StoredObject object);
+    }
 
     private final Path folder;
     private final ObjectStore store;
@@ -53,6 +73,11 @@ public final class DefinitionCopies {
     private final Set<StoredObject> kept = ConcurrentHashMap.newKeySet();
 
     private final Set<StoredObject> refused = ConcurrentHashMap.newKeySet();
+
+    /** Those of edits that have not been named yet, oldest first. Guarded by this. */
+    private final SequencedMap<StoredObject, Deadline> ahead = new LinkedHashMap<>();
+
+    private volatile @Nullable Others others;
 
     public DefinitionCopies(
             Path nodeDirectory,
@@ -70,6 +95,55 @@ public final class DefinitionCopies {
     /** @param roots gives the newest version of a table that this node knows */
     public void followEditsOf(LongFunction<@Nullable Root> roots) {
         newestRoots = roots;
+    }
+
+    void shareWith(Others nodes) {
+        others = nodes;
+    }
+
+    /** Puts an object that is about to be named on two disks. If there are no two that take it, the store's copy must do. */
+    void spread(StoredObject object, byte[] bytes, Deadline deadline) {
+        Others nodes = others;
+        if (nodes == null || featureLevel.getAsInt() < PeerCopies.LEVEL) {
+            return;
+        }
+        int disks = 2;
+        try {
+            keepAhead(object, bytes);
+            disks--;
+        } catch (IOException e) {
+            FailureTracker.report("Keeping a copy of " + object.key(), e);
+        }
+        nodes.spread(object, disks, deadline);
+    }
+
+    /** Saves an object that may be named soon. One that comes after its time is left out, since a scrub may have passed. */
+    synchronized void keepAhead(StoredObject object, byte[] bytes) throws IOException {
+        ClusterState now = state.get();
+        boolean isOfEdit = now.tables().keySet().stream().anyMatch(id -> isOfEdits(fileOf(object), id));
+        if (!kept.contains(object) && (isOfEdit || isOfLaterDefinition(fileOf(object), now))) {
+            if (isOfEdit) {
+                ahead.put(object, Deadline.afterMillis(AHEAD_MILLIS));
+            }
+            while (ahead.size() > 1
+                    && ahead.keySet().stream()
+                                    .mapToLong(StoredObject::sizeBytes)
+                                    .sum()
+                            > MAX_AHEAD_BYTES) {
+                ahead.pollFirstEntry();
+            }
+            write(object, bytes);
+        }
+    }
+
+    /** A part of this node's copy, unchecked. It is empty if there is none. */
+    byte[] piece(StoredObject object, int offset, int maxBytes) {
+        try (InputStream in = Files.newInputStream(fileOf(object))) {
+            in.skipNBytes(offset);
+            return in.readNBytes(maxBytes);
+        } catch (IOException _) {
+            return new byte[0];
+        }
     }
 
     /** The checked bytes, which are mapped unless no copy can be kept. */
@@ -98,7 +172,11 @@ public final class DefinitionCopies {
     }
 
     Set<StoredObject> named() {
-        return state.get().tables().values().stream()
+        return namedIn(state.get());
+    }
+
+    private Set<StoredObject> namedIn(ClusterState now) {
+        return now.tables().values().stream()
                 .flatMap(table -> Stream.concat(table.definition().objects(), ofEdits(table.definition())))
                 .collect(Collectors.toSet());
     }
@@ -109,26 +187,55 @@ public final class DefinitionCopies {
     }
 
     /** A node that starts hears of a table before it has a version of it, and must keep the copies of its edits until then. */
-    private boolean mayBeNamed(Path file) {
-        return state.get().tables().values().stream()
-                .map(TablePlacement::definition)
-                .anyMatch(table -> table.isEdited()
-                        && newestRoots.apply(table.id()) == null
-                        && file.getFileName().toString().startsWith(nameOf(ObjectKeys.table(table.id()) + "edits/")));
+    private boolean mayBeNamed(Path file, ClusterState now) {
+        return isOfLaterDefinition(file, now)
+                || now.tables().values().stream()
+                        .map(TablePlacement::definition)
+                        .anyMatch(table -> table.isEdited()
+                                && newestRoots.apply(table.id()) == null
+                                && isOfEdits(file, table.id()));
     }
 
-    /** Deletes the copies that this node's definitions do not name. None of those is saved again. */
+    private static boolean isOfEdits(Path file, long tableId) {
+        return file.getFileName().toString().startsWith(nameOf(ObjectKeys.table(tableId) + "edits/"));
+    }
+
+    /** Every ERASE raises the schema version, so by its scrub no copy of an earlier statement passes this. */
+    private static boolean isOfLaterDefinition(Path file, ClusterState now) {
+        String name = file.getFileName().toString();
+        return now.tables().values().stream()
+                .map(TablePlacement::definition)
+                .anyMatch(table -> Stream.of(
+                                ObjectKeys.erasures(table.id()), ObjectKeys.table(table.id()) + "deletions/")
+                        .map(DefinitionCopies::nameOf)
+                        .anyMatch(prefix -> name.startsWith(prefix)
+                                && ObjectKeys.version(name.substring(prefix.length()))
+                                        > table.schema().version()));
+    }
+
+    /** For a scrub, which leaves nothing of an edit that failed. */
+    synchronized void forgetUnnamedEdits() {
+        ahead.clear();
+    }
+
+    /** Deletes the copies that this node's definitions neither name nor may yet name. None of those is saved again. */
     synchronized void prune() throws IOException {
-        boolean isKnown = state.get().incarnation() != 0;
-        Set<StoredObject> named = named();
+        ClusterState now = state.get();
+        boolean isKnown = now.incarnation() != 0;
+        Set<StoredObject> named = namedIn(now);
+        ahead.entrySet()
+                .removeIf(
+                        edit -> named.contains(edit.getKey()) || edit.getValue().hasPassed());
         kept.retainAll(named);
         refused.retainAll(named);
         if (!isKnown || Files.notExists(folder)) {
             return;
         }
-        Set<Path> wanted = named.stream().map(this::fileOf).collect(Collectors.toSet());
+        Set<Path> wanted = Stream.concat(named.stream(), ahead.keySet().stream())
+                .map(this::fileOf)
+                .collect(Collectors.toSet());
         try (Stream<Path> files = Files.list(folder)) {
-            for (Path file : files.filter(any -> !wanted.contains(any) && !mayBeNamed(any))
+            for (Path file : files.filter(any -> !wanted.contains(any) && !mayBeNamed(any, now))
                     .toList()) {
                 Files.delete(file);
             }
@@ -159,10 +266,20 @@ public final class DefinitionCopies {
         }
     }
 
-    private byte[] fetch(StoredObject object) {
+    byte[] fetch(StoredObject object) {
         if (staysInCache()) {
             return readThroughCache(object);
         }
+        try {
+            return readFromStore(object);
+        } catch (TidewaterException e) {
+            return Optional.ofNullable(others)
+                    .flatMap(nodes -> nodes.fetch(object))
+                    .orElseThrow(() -> e);
+        }
+    }
+
+    private byte[] readFromStore(StoredObject object) {
         if (store.isKnownDown()) {
             throw unavailable();
         }
@@ -195,7 +312,7 @@ public final class DefinitionCopies {
     static TidewaterException unavailable() {
         return Problem.of(
                         ErrorCode.UNAVAILABLE,
-                        "This node has no copy of what a DELETE or ERASE took, and cannot get it from the store now. Try again, or try another node")
+                        "This node has no copy of what a DELETE or ERASE took, and cannot get it from the store or another node now. Try again, or try another node")
                 .withRetryHint()
                 .toException();
     }
@@ -203,15 +320,21 @@ public final class DefinitionCopies {
     private synchronized void save(StoredObject object, byte[] bytes) throws IOException {
         if (!staysInCache() && !kept.contains(object) && named().contains(object)) {
             refused.add(object);
-            Files.createDirectories(folder);
-            // A damaged copy may still be mapped, so it is not written over.
-            Files.deleteIfExists(fileOf(object));
-            Files.write(fileOf(object), bytes);
-            try (FileChannel file = FileChannel.open(fileOf(object))) {
-                file.force(true);
-            }
+            write(object, bytes);
             refused.remove(object);
             kept.add(object);
+        }
+    }
+
+    private void write(StoredObject object, byte[] bytes) throws IOException {
+        Files.createDirectories(folder);
+        // A damaged copy may still be mapped, so it is not written over.
+        Files.deleteIfExists(fileOf(object));
+        Files.write(fileOf(object), bytes);
+        for (Path path : List.of(fileOf(object), folder)) {
+            try (FileChannel file = FileChannel.open(path)) {
+                file.force(true);
+            }
         }
     }
 

@@ -84,7 +84,9 @@ public final class DefinitionObjects {
 
     StoredObject upload(String key, byte[] bytes, Deadline deadline) {
         store.put(key, bytes, deadline);
-        return new StoredObject(key, bytes.length, Checksums.crc32c(bytes));
+        StoredObject object = new StoredObject(key, bytes.length, Checksums.crc32c(bytes));
+        copies.spread(object, bytes, deadline);
+        return object;
     }
 
     static long nonce() {
@@ -163,7 +165,7 @@ public final class DefinitionObjects {
 
     /** Makes this node's copies those that its definitions name. One that cannot be had holds up no other. */
     public void keepCopies() throws IOException {
-        prune();
+        dropUnnamed();
         Exception failure = null;
         for (StoredObject object : copies.named()) {
             try {
@@ -177,8 +179,13 @@ public final class DefinitionObjects {
         }
     }
 
-    /** Takes all that this node's definitions do not name off its disk and out of its memory. */
+    /** Takes all that this node's definitions do not name off its disk and out of its memory, but for the objects of later schema versions. */
     public void prune() throws IOException {
+        copies.forgetUnnamedEdits();
+        dropUnnamed();
+    }
+
+    private void dropUnnamed() throws IOException {
         copies.prune();
         Set<StoredObject> named = copies.named();
         conditions.keySet().retainAll(named);

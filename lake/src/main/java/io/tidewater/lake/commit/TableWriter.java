@@ -322,7 +322,10 @@ public final class TableWriter {
         TableStore.Head after = store.swap(tableId, head, pointer, newKeys, approval, forStep(deadline));
         // The PUT alone may have gone to a copy with the same pointer. That lacks the root, so nobody can follow it.
         if (!after.pointer().equals(pointer)
-                || !objects.absent(List.of(root), forStep(Deadline.afterMillis(LAST_LOOK_MILLIS)).remainingMillis()).isEmpty()) {
+                || !objects.absent(
+                                List.of(root),
+                                forStep(Deadline.afterMillis(LAST_LOOK_MILLIS)).remainingMillis())
+                        .isEmpty()) {
             return null;
         }
         lastHead = after;

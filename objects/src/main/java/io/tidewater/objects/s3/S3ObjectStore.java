@@ -110,7 +110,11 @@ record S3ObjectStore(
             try {
                 bytesWritten.add(bytes.length);
                 Optional<String> taken = perform(
-                        Mode.ONCE, "replace " + key, bytes.length, () -> calls.putIf(key, bodyOf(bytes), etag), deadline);
+                        Mode.ONCE,
+                        "replace " + key,
+                        bytes.length,
+                        () -> calls.putIf(key, bodyOf(bytes), etag),
+                        deadline);
                 conditionalPuts.reset(key);
                 return taken;
             } catch (TidewaterException e) {
@@ -118,7 +122,8 @@ record S3ObjectStore(
                 if (e.getCause() instanceof AttemptFailure failure
                         && failure.getCause() instanceof AwsServiceException error) {
                     boolean hasLasted = conditionalPuts.pauseAfterError(key);
-                    // Only the store itself asks for fewer requests. A bare 503 may be a gateway's, during a failover to a copy.
+                    // Only the store itself asks for fewer requests. A bare 503 may be a gateway's, during a failover
+                    // to a copy.
                     if (error.isThrottlingException() && sent < MAX_THROTTLED_PUTS && !deadline.hasPassed()) {
                         continue;
                     }

@@ -173,7 +173,8 @@ class StoreClientTest {
             }
         });
 
-        assertThat(throttling.putIf("pointer", bytes("1"), null, later()).isPresent()).isEqualTo(isTaken);
+        assertThat(throttling.putIf("pointer", bytes("1"), null, later()).isPresent())
+                .isEqualTo(isTaken);
         assertThat(puts).hasValue(sent);
     }
 

@@ -19,6 +19,8 @@ public enum NodePlace {
     MANIFESTS("manifests/"),
     /** The positions of DELETEs, and the conditions of pending ERASEs. */
     REMOVALS("removals/"),
+    /** The hashes of the keys that ERASEs hold back, in files named after their tables. */
+    HOLDS("holds/"),
     /** It shows parts of the engine's memory. */
     CRASH_LOG("engine/crash.log"),
     /** It is scrubbed after the temporary files, which can move here. */

@@ -132,6 +132,14 @@ final class NodeScrub {
                 parts.lake().pruneDefinitionCopies();
                 yield "";
             }
+            case HOLDS -> {
+                for (Path file : place.entriesIn(folder)) {
+                    if (file.getFileName().toString().startsWith(tableId + "-")) {
+                        Files.deleteIfExists(file);
+                    }
+                }
+                yield "";
+            }
             case CRASH_LOG -> {
                 Files.deleteIfExists(place.pathsIn(folder).getFirst());
                 yield "";
