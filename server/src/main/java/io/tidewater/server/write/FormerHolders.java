@@ -5,7 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.table.FormerNames;
+import io.tidewater.spi.cluster.FormerNames;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Optional;

@@ -7,7 +7,7 @@ import io.tidewater.core.batch.AlteredColumns;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.table.FormerNames;
+import io.tidewater.spi.cluster.FormerNames;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Optional;
 

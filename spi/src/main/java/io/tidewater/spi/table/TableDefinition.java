@@ -57,7 +57,7 @@ public record TableDefinition(
         int editedFrom,
 
         @Since(7) @Nullable List<Integer> clusterBy,
-        @Since(FormerNames.LEVEL) @Nullable List<String> formerNames) {
+        @Since(8) @Nullable List<String> formerNames) {
     public static final int NO_FIELD = 0;
 
     /**

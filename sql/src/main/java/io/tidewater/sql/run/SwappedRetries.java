@@ -4,9 +4,9 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.FormerNames;
 import io.tidewater.spi.stage.EditCommits;
 import io.tidewater.spi.table.Edit;
-import io.tidewater.spi.table.FormerNames;
 import io.tidewater.spi.table.TableDefinition;
 
 /** A statement that has a sequence and no table's ID may have taken effect in another table, whose rows and name this one has taken. */

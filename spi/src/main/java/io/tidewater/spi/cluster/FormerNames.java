@@ -1,11 +1,10 @@
-package io.tidewater.spi.table;
+package io.tidewater.spi.cluster;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
