@@ -14,6 +14,9 @@ their values are computed beforehand, and spelled anew as literals of the column
 
 **Cost.** Not timed. A sealed read binds its view once more. Conditions on floats, decimals and booleans, and `OR` over different columns, no longer reach the scan. Nor do conditions beside a join or around a subquery, for views that hide no rows.
 
-**What stays.** A filter can choose the rows on which the *view's own* expressions run. If one of those fails on a hidden row before the view's condition drops it, the reader can learn which row that is.
+**The first fix still leaked.** It passed filters on any of the view's columns, and this entry called the rest harmless. A second tester (a model) read a hidden debt through a view with `ref::INTEGER AS ref`, whose cast is sound on every row that it gives.
+DuckDB moves `ref > 0` down to the scan with the cast in it. Filters now pass only on names that stand for a stored value in every block of the view (`StoredNames`).
 
-**Test.** `test_no_expression_of_the_reader_meets_a_hidden_row` in `test_secure.py` failed for all three views, and is the first test that needs the barrier. `SealedViewsTest` shows that filters reach the scan in both dialects.
+**What stays.** A filter chooses the rows that the view's own *conditions* meet. So a view that fails by itself, on a row that it would leave out, fails only for readers whose filters pass that row, and that tells them its values. It was only reasoned.
+
+**Test.** `test_no_expression_of_the_reader_meets_a_hidden_row` in `test_secure.py` failed for three views on 0.6.0 and for the fourth on the first fix, and is the first test that needs the barrier. `SealedViewsTest` shows that filters reach the scan in both dialects.

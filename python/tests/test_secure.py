@@ -336,6 +336,8 @@ VIEWS = {
     "north": "SELECT id, debt, ts, name FROM secret_@ WHERE ts < now() AND upper(trim(region)) = 'NORTH'",
     "joined": "SELECT c.id, debt, ts, name FROM secret_@ c JOIN secret_@_consents USING (id)",
     "layered": "FROM secret_@_inner",
+    "converting": "SELECT id, debt, ts, name::INT AS name FROM secret_@"
+    " WHERE id NOT IN (SELECT id + 10 FROM secret_@_consents)",
 }
 FAILING = "timezone('No/Where', TIMESTAMPTZ '2026-01-01')"
 
@@ -369,6 +371,8 @@ def test_no_expression_of_the_reader_meets_a_hidden_row(secure, table, customers
         "ts > '2020-13-45'::TEXT::TIMESTAMP",
         "ts BETWEEN TIMESTAMP '2020-01-01' AND TIMESTAMP '9999-12-31' + INTERVAL 9 DAY AND name::INT > 0",
         "name::INT > 0",
+        "name IN ('7', '8')",
+        "name = '7'",
         "length(name) * 4000000000000000000 > 0",
     )
     with secure.client(customers) as client:

@@ -24,13 +24,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a reader's expressions from the rows that a view leaves out, since whether one fails would tell of those. The view is read under a
- * limit, which no condition moves past. Only filters are put beneath it: comparisons of a column with values that were computed
+ * limit, which no condition moves past. Only filters are put beneath it: comparisons of a stored column with values that were computed
  * beforehand, and are spelled anew in that column's type. The reader's own conditions stay where they are.
  */
 public final class Barriers {
@@ -97,15 +98,17 @@ public final class Barriers {
         return block.withBody(reader.withFrom(new Relation.Derived(narrowed, alias)));
     }
 
-    /** Those whose type is exactly a stored one. */
+    /** Those that show a stored value in a stored type. A filter on a computed one could have it computed for a hidden row. */
     private List<Column> comparableColumns(Query barrier) {
         List<ResultColumn> all = Binder.unlessInvalid(
                         () -> binder.describe(Planner.declare(barrier, new HashMap<>(sources), binder))
                                 .columns())
                 .orElse(List.of());
+        Set<String> stored = StoredNames.in(barrier, sources);
         List<Column> columns = new ArrayList<>();
         for (ResultColumn column : all) {
             StoredTypes.named(column.sqlType())
+                    .filter(_ -> stored.contains(Identifiers.fold(column.name())))
                     .ifPresent(type -> columns.add(
                             new Column(Column.FIRST_USER_FIELD_ID + columns.size(), column.name(), type, true)));
         }

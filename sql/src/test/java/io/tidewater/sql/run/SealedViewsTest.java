@@ -40,7 +40,7 @@ class SealedViewsTest {
         fixture = new SqlFixture(directory, Map.of());
         TableDefinition table =
                 fixture.create("CREATE TABLE t (id BIGINT, ts TIMESTAMP, region TEXT) WITH (key = 'id', time = 'ts')");
-        String select = "SELECT id, ts FROM t WHERE upper(region) = 'NORTH'";
+        String select = "SELECT id, ts, lower(region) AS region FROM t WHERE upper(region) = 'NORTH'";
         fixture.tables().define(table.withPlainViews(List.of(new PlainView(VIEW_ID, "v", select, List.of("t")))));
         fixture.insert(
                 "INSERT INTO t VALUES (1, '1970-01-03', 'north'), (2, '1970-01-03', 'south'), (1, '1970-01-01', 'north')");
