@@ -17,7 +17,7 @@ public record LogSummary(long committed, List<LogMark> epochEnds) {
 
     /** The order in which recovery takes the highest. */
     public static final Comparator<LogSummary> ORDER = Comparator.comparing(LogSummary::hasLog)
-            .thenComparingInt(LogSummary::lastEpoch)
+            .thenComparingInt(summary -> Position.epoch(summary.last().position()))
             .thenComparingLong(summary -> summary.last().recordNumber());
 
     static LogSummary of(RecordIndex index, long committed) {

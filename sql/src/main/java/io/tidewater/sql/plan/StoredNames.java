@@ -25,7 +25,8 @@ final class StoredNames {
         if (!query.blocks().allMatch(StoredNames::passesByName)) {
             return Set.of();
         }
-        List<Select> selects = query.blocks().map(block -> (Select) block.body()).toList();
+        List<Select> selects =
+                query.blocks().map(block -> (Select) block.body()).toList();
         Set<String> known = new HashSet<>();
         Set<String> computed = new HashSet<>();
         selects.stream()
@@ -61,7 +62,8 @@ final class StoredNames {
                 && select.from().nodes().allMatch(StoredNames::passesByName)
                 && select.items().stream()
                         .flatMap(item -> item.value().nodes(Expr.Star.class))
-                        .allMatch(star -> star.replace().isEmpty() && star.rename().isEmpty() && !star.columns());
+                        .allMatch(star ->
+                                star.replace().isEmpty() && star.rename().isEmpty() && !star.columns());
     }
 
     private static boolean passesByName(Relation relation) {
