@@ -54,6 +54,8 @@ class TokenUsesTest {
     private static final Map<Event, Token> UNDONE = new EnumMap<>(Event.class);
     private static InProcessCluster cluster;
     private static List<Token> ofPurged;
+    private static Token ofAnErase;
+    private static Token afterAnErase;
 
     @BeforeAll
     static void restore(@TempDir Path directory) throws IOException {
@@ -73,6 +75,11 @@ class TokenUsesTest {
                         .get("token")
                         .asText()),
                 cutOf("purged"));
+        cluster.createTable(0, "thinned (id BIGINT) WITH (partitions = 1)");
+        cluster.sql(0, "INSERT INTO thinned FROM range(2)");
+        ofAnErase = Token.parse(cluster.sql(0, "ERASE FROM thinned WHERE id = 0").get("token").asText());
+        await(ofAnErase, "erased").ok();
+        afterAnErase = cutOf("thinned");
         IntStream.range(0, InProcessCluster.NODES).forEach(cluster::stop);
         copyStoreTo("copy");
         startWith(Map.of());
@@ -81,6 +88,7 @@ class TokenUsesTest {
             UNDONE.put(event, run(event, 2));
         }
         cluster.sql(0, "DROP TABLE purged PURGE");
+        cluster.sql(0, "DROP TABLE thinned PURGE");
         IntStream.range(0, InProcessCluster.NODES).forEach(cluster::stop);
         for (String node : List.of("n1", "n2", "n3")) {
             PathUtils.deleteDirectory(directory.resolve(node));
@@ -140,6 +148,14 @@ class TokenUsesTest {
     void aPurgedTableThatIsBackIsNotErased() {
         assertThat(cluster.sql(0, "FROM purged").get("rows")).hasSize(1);
         ofPurged.forEach(token -> await(token, "erased").error(410, "POSITION_LOST"));
+    }
+
+    /** The cut is the very token of the ERASE, which the restore has kept, so no node can tell that the PURGE is meant. */
+    @Test
+    void expectedFailureACutFromAfterAnEraseReachesErasedThoughItsPurgedTableIsBack() {
+        assertThat(cluster.sql(0, "FROM thinned").get("rows")).hasSize(1);
+        assertThat(afterAnErase.cuts()).isEqualTo(ofAnErase.cuts());
+        await(afterAnErase, "erased").ok();
     }
 
     /** The restore may have undone an ERASE that followed the earlier token. */

@@ -3,11 +3,17 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Token;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,11 +23,18 @@ import org.junit.jupiter.api.io.TempDir;
 class UndropTest {
     private static Path directory;
     private static InProcessCluster cluster;
+    private static volatile Cluster controller;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         directory = folder;
-        cluster = new InProcessCluster(directory, Map.of("seal.interval", "1h", "gc.sweep_interval", "200ms"));
+        cluster = new InProcessCluster(directory, Map.of("seal.interval", "1h", "gc.sweep_interval", "200ms"), new Interposer() {
+            @Override
+            public Cluster clusterForTables(Cluster real) {
+                controller = real;
+                return real;
+            }
+        });
     }
 
     @AfterAll
@@ -95,6 +108,34 @@ class UndropTest {
         InProcessCluster.eventually(
                 () -> rows("FROM system.dropped_tables WHERE name = 'bills'").isEmpty());
         fail("UNDROP TABLE bills", 404, "NOT_FOUND");
+    }
+
+    /** The tables get their retention once they are dropped, so no row can expire sooner. */
+    @Test
+    void expectedFailureRetentionStopsWhileATableWithAPrimaryKeyIsDropped() {
+        List<Supplier<TableDefinition>> tables = Stream.of(", PRIMARY KEY (ts)", "")
+                .map(UndropTest::droppedWithAnExpiredRow)
+                .toList();
+
+        InProcessCluster.eventually(() -> tables.getLast().get().floorCount() > 0);
+
+        assertThat(tables.getFirst().get().floorCount()).isZero();
+    }
+
+    private static Supplier<TableDefinition> droppedWithAnExpiredRow(String key) {
+        String name = "aged" + key.length();
+        cluster.createTable(0, "%s (ts TIMESTAMP%s) WITH (partitions = 1, time = ts)".formatted(name, key));
+        String token = cluster.write(0, name, "level=durable", "{\"ts\":\"2001-01-01 00:00:00\"}")
+                .ok()
+                .get("token")
+                .asText();
+        long id = Token.parse(token).marks().getFirst().tableId();
+        cluster.sql(0, "DROP TABLE " + name);
+        Deadline deadline = Deadline.afterMillis(120_000);
+        Supplier<TableDefinition> table =
+                () -> controller.refresh(deadline).join().table(id).definition();
+        controller.alterTable(table.get().next().retentionMillis(60_000).build(), deadline).join();
+        return table;
     }
 
     private static void createWithStages(String table) {
