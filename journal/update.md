@@ -23,7 +23,7 @@ In the resolver only added rows pay a word for it.
 
 **A producer's batch can lose to its own earlier INSERT, at equal versions.** That was weighed as a bug, and is now stated where the promises end. No rank can mend it: an edit must beat a streamed row of the last partition that it has read,
 and that row beats every row of a lower partition, so a later batch there cannot beat the edit without a cycle. Ranking by time would change what stored cuts give. Refusing the INSERT would stop most producers' statements on such tables,
-and refusing the batch would take a lookup for every row. `StaleWritesTest` pins both partitions.
+and refusing the batch would take a lookup for every row. Level 8 [mends most of it](bugs/batch-loses-to-an-edit.md), by a rank that depends on the key's other rows.
 
 ## Values that are not set
 

@@ -8,14 +8,12 @@ import io.tidewater.client.Query;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.KafkaMarkers;
-import io.tidewater.core.PartitionId;
 import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -206,22 +204,33 @@ class StaleWritesTest extends PostgresFixture {
     }
 
     @Test
-    void ofEqualVersionsABatchWinsOverAnEarlierEditOnlyInTheLastPartition() throws SQLException {
+    void ofEqualVersionsABatchWinsOverAnEarlierEditInEveryPartition() throws SQLException {
         run("CREATE TABLE e (id BIGINT, v BIGINT, n BIGINT, PRIMARY KEY (id)) WITH (partitions = 2, version = 'v')");
         for (int id = 0; id < 2; id++) {
-            int partition = id;
-            String producer = IntStream.range(0, 100)
-                    .mapToObj(number -> "p" + number)
-                    .filter(name -> PartitionId.ofProducer(name, 2) == partition)
-                    .findFirst()
-                    .orElseThrow();
+            String producer = TiedWrites.producerIn(id, 2);
             String insert = "INSERT INTO e VALUES (%s, 1, 0)".formatted(id);
             cluster.post(0, "/v1/sql", Map.of("sql", insert, "producer", producer, "sequence", 0))
                     .ok();
             cluster.write(0, "e", "sequence=1&producer=" + producer, "{\"id\":%s,\"v\":1,\"n\":1}".formatted(id))
                     .ok();
         }
-        assertThat(run("SELECT n FROM e ORDER BY id")).containsExactly("0", "1");
+        assertThat(run("SELECT n FROM e ORDER BY id")).containsExactly("1", "1");
+    }
+
+    /** The row that the edit has replaced lies in the last log, as every write without a producer does. */
+    @Test
+    void expectedFailureABatchLosesToTheUpdateOfAnInsertedRowOfItsVersion() throws SQLException {
+        run("CREATE TABLE ins (id BIGINT PRIMARY KEY, v BIGINT, n BIGINT) WITH (partitions = 2, version = 'v')");
+        run("INSERT INTO ins VALUES (1, 1, 0)");
+        run("UPDATE ins SET n = 1");
+        cluster.write(0, "ins", "sequence=0&producer=" + TiedWrites.producerIn(0, 2), "{\"id\":1,\"v\":1,\"n\":2}")
+                .ok();
+        assertThat(run("SELECT n FROM ins")).containsExactly("1");
+    }
+
+    @Test
+    void everyKindOfReadAgreesOnTiesBetweenBatchesAndEdits() {
+        new TiedWrites(cluster, 1).run();
     }
 
     @Test

@@ -77,7 +77,8 @@ class TokenUsesTest {
                 cutOf("purged"));
         cluster.createTable(0, "thinned (id BIGINT) WITH (partitions = 1)");
         cluster.sql(0, "INSERT INTO thinned FROM range(2)");
-        ofAnErase = Token.parse(cluster.sql(0, "ERASE FROM thinned WHERE id = 0").get("token").asText());
+        ofAnErase = Token.parse(
+                cluster.sql(0, "ERASE FROM thinned WHERE id = 0").get("token").asText());
         await(ofAnErase, "erased").ok();
         afterAnErase = cutOf("thinned");
         IntStream.range(0, InProcessCluster.NODES).forEach(cluster::stop);

@@ -28,13 +28,14 @@ class UndropTest {
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         directory = folder;
-        cluster = new InProcessCluster(directory, Map.of("seal.interval", "1h", "gc.sweep_interval", "200ms"), new Interposer() {
-            @Override
-            public Cluster clusterForTables(Cluster real) {
-                controller = real;
-                return real;
-            }
-        });
+        cluster = new InProcessCluster(
+                directory, Map.of("seal.interval", "1h", "gc.sweep_interval", "200ms"), new Interposer() {
+                    @Override
+                    public Cluster clusterForTables(Cluster real) {
+                        controller = real;
+                        return real;
+                    }
+                });
     }
 
     @AfterAll
@@ -134,7 +135,9 @@ class UndropTest {
         Deadline deadline = Deadline.afterMillis(120_000);
         Supplier<TableDefinition> table =
                 () -> controller.refresh(deadline).join().table(id).definition();
-        controller.alterTable(table.get().next().retentionMillis(60_000).build(), deadline).join();
+        controller
+                .alterTable(table.get().next().retentionMillis(60_000).build(), deadline)
+                .join();
         return table;
     }
 

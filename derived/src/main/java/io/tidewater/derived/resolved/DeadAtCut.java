@@ -2,8 +2,10 @@ package io.tidewater.derived.resolved;
 
 import io.tidewater.core.Floors;
 import io.tidewater.scan.RowList;
+import io.tidewater.spi.table.AddedRanks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,11 @@ record DeadAtCut(
         DeadRowFinder rest,
         @Nullable UnresolvedRange gap,
         long floorMicros) {
-    /** @param chain it must reach the cut */
-    static DeadAtCut of(List<ResolvedPiece> chain, ResolvedBoundary cut, TimeRange times) {
+    /**
+     * @param chain it must reach the cut
+     * @param ranks those at the cut
+     */
+    static DeadAtCut of(List<ResolvedPiece> chain, ResolvedBoundary cut, TimeRange times, Supplier<AddedRanks> ranks) {
         int within = chain.size();
         while (within > 0 && !cut.covers(chain.get(within - 1).to())) {
             within--;
@@ -42,6 +47,7 @@ record DeadAtCut(
         if (within < chain.size()) {
             ResolvedBoundary start = chain.get(within).from();
             List<PackedRows> contested = new ArrayList<>();
+            TimeRange partlyKnown = TimeRange.NONE;
             for (int index = within;
                     index < chain.size() && !chain.get(index).from().covers(cut);
                     index++) {
@@ -50,12 +56,33 @@ record DeadAtCut(
                         ? chain.get(index).withoutContested()
                         : chain.get(index);
                 contested.addAll(piece.contested());
+                partlyKnown = partlyKnown.span(piece.uncontested().intersect(times));
                 gap = widen(gap, start, cut, piece.uncontested().intersect(times));
                 floorMicros = Math.max(floorMicros, piece.summary().floorMicros());
             }
-            rest.addAll(contested, start.positions(), cut.positions());
+            if (contested.stream().anyMatch(rows -> rows.end > 0)) {
+                AddedRanks added = ranks.get();
+                // Among only some of its key's rows, one that floats could lose by mistake. The gap has those times.
+                rest.addAll(
+                        added.canFloat() ? without(partlyKnown, times, contested) : contested,
+                        start.positions(),
+                        cut.positions(),
+                        added);
+            }
         }
         return new DeadAtCut(pieces, rest, gap, floorMicros);
+    }
+
+    private static List<PackedRows> without(TimeRange unwanted, TimeRange wanted, List<PackedRows> all) {
+        PackedRows kept = new PackedRows();
+        for (PackedRows rows : all) {
+            for (int row = 0; row < rows.end; row += rows.length(row)) {
+                if (wanted.contains(rows.time(row)) && !unwanted.contains(rows.time(row))) {
+                    kept.add(rows, row);
+                }
+            }
+        }
+        return List.of(kept);
     }
 
     List<RowList> lists() {

@@ -1,7 +1,9 @@
 package io.tidewater.derived.resolved;
 
 import io.tidewater.columns.filter.PositionSet;
+import io.tidewater.spi.table.AddedRanks;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Finds the rows that are replaced or deleted between two boundaries, by comparing each new row with the current winner
@@ -22,11 +24,11 @@ final class DeadRowFinder {
         this.keepsContested = keepsContested;
     }
 
-    /** Takes a row that lies beyond the first boundary. */
-    void add(WinnerIndex winners, PackedRows rows, int row, long hash) {
+    /** Takes a row that lies beyond the first boundary. Those that {@linkplain PackedRows#floats float} must come last. */
+    void add(WinnerIndex winners, PackedRows rows, int row, long hash, AddedRanks ranks) {
         int slot = winners.find(rows, row, hash);
         int winner = winners.rowAt(slot);
-        int order = winner == WinnerIndex.ABSENT ? 1 : rows.compareRank(row, winners.rows, winner);
+        int order = winner == WinnerIndex.ABSENT ? 1 : rows.compareRank(row, winners.rows, winner, ranks);
         if (winner != WinnerIndex.ABSENT && order != 0) {
             contest(winners.rows, winner);
             contest(rows, row);
@@ -46,19 +48,27 @@ final class DeadRowFinder {
     }
 
     /** @param all for each of their keys, its winner at {@code before} and its rows from there to {@code through}, among any others */
-    void addAll(List<PackedRows> all, long[] before, long[] through) {
+    void addAll(List<PackedRows> all, long[] before, long[] through, AddedRanks ranks) {
         WinnerIndex winners = new WinnerIndex(TimeRange.ALL);
-        for (PackedRows rows : all) {
-            for (int row = 0; row < rows.end; row += rows.length(row)) {
-                if (rows.isWithin(row, before)) {
-                    winners.offer(rows, row, rows.hash(row));
-                }
+        withFloatingLast(all, ranks, (rows, row) -> {
+            if (rows.isWithin(row, before)) {
+                winners.offer(rows, row, rows.hash(row), ranks);
             }
-        }
-        for (PackedRows rows : all) {
-            for (int row = 0; row < rows.end; row += rows.length(row)) {
-                if (!rows.isWithin(row, before) && rows.isWithin(row, through)) {
-                    add(winners, rows, row, rows.hash(row));
+        });
+        withFloatingLast(all, ranks, (rows, row) -> {
+            if (!rows.isWithin(row, before) && rows.isWithin(row, through)) {
+                add(winners, rows, row, rows.hash(row), ranks);
+            }
+        });
+    }
+
+    private static void withFloatingLast(List<PackedRows> all, AddedRanks ranks, ObjIntConsumer<PackedRows> action) {
+        for (boolean floats : ranks.canFloat() ? List.of(false, true) : List.of(false)) {
+            for (PackedRows rows : all) {
+                for (int row = 0; row < rows.end; row += rows.length(row)) {
+                    if (rows.floats(row, ranks) == floats) {
+                        action.accept(rows, row);
+                    }
                 }
             }
         }

@@ -2,17 +2,18 @@ package io.tidewater.derived.resolved;
 
 import io.tidewater.columns.filter.KeyFilter;
 import io.tidewater.core.Cut;
+import io.tidewater.spi.table.AddedRanks;
 import java.util.Arrays;
 
 /**
  * Rows side by side in one array, each known by where it starts. One thread at a time changes it.
  *
  * <pre>
- * head | position | version | time, and the other words of the key | the words of its other values | basis
+ * head | position | version | time, and the other words of the key | the words of its other values | log
  * </pre>
  *
- * The head has the row's length, its key's length, the log in which it ranks, whether an edit has added it, and whether a DELETE hides it.
- * Only an added row has a basis, just after which it ranks. {@link RowPacker} makes the rest.
+ * The head has the row's length, its key's length, its partition, whether an edit has added it, and whether a DELETE hides it.
+ * Only an added row has a log, which rises to that of its {@link AddedRanks} as it wins. {@link RowPacker} makes the rest.
  */
 final class PackedRows {
     static final int POSITION = 1;
@@ -29,10 +30,10 @@ final class PackedRows {
     long[] words = new long[0];
     int end;
 
-    static long head(int length, int keyLength, int log, boolean isAdded, boolean isHidden) {
+    static long head(int length, int keyLength, int partition, boolean isAdded, boolean isHidden) {
         return length
                 | (long) keyLength << LENGTH_BITS
-                | (long) log << (2 * LENGTH_BITS)
+                | (long) partition << (2 * LENGTH_BITS)
                 | (isAdded ? ADDED : 0)
                 | (isHidden ? Long.MIN_VALUE : 0);
     }
@@ -42,10 +43,6 @@ final class PackedRows {
     }
 
     int partition(int row) {
-        return log(row) + (isAdded(row) ? 1 : 0);
-    }
-
-    private int log(int row) {
         return (int) ((words[row] & (ADDED - 1)) >>> (2 * LENGTH_BITS));
     }
 
@@ -53,8 +50,24 @@ final class PackedRows {
         return (words[row] & ADDED) != 0;
     }
 
-    private long placeInLog(int row) {
-        return isAdded(row) ? words[row + length(row) - 1] : position(row);
+    private long log(int row) {
+        return isAdded(row) ? words[row + length(row) - 1] : partition(row);
+    }
+
+    /** If so, it must meet its key's winner only after all other rows have. */
+    boolean floats(int row, AddedRanks ranks) {
+        return isAdded(row) && position(row) > ranks.floatsAfter();
+    }
+
+    /** The log that this row has once it has beaten the other. */
+    long logAfter(int row, PackedRows others, int other) {
+        return words[row + VERSION] == others.words[other + VERSION] ? Math.max(log(row), others.log(other)) : log(row);
+    }
+
+    void raiseLog(int row, long log) {
+        if (isAdded(row)) {
+            words[row + length(row) - 1] = log;
+        }
     }
 
     boolean isHidden(int row) {
@@ -85,11 +98,17 @@ final class PackedRows {
         return Arrays.equals(words, row + TIME, keyEnd(row), others.words, other + TIME, others.keyEnd(other));
     }
 
-    /** Above 0 if this row outranks the other, and 0 only if it is the same row. */
-    int compareRank(int row, PackedRows others, int other) {
+    /** Above 0 if this row outranks the other, and 0 only if it is the same row. One must be their key's winner so far. */
+    int compareRank(int row, PackedRows others, int other, AddedRanks ranks) {
         int order = Long.compare(words[row + VERSION], others.words[other + VERSION]);
-        order = order != 0 ? order : Integer.compare(log(row), others.log(other));
-        order = order != 0 ? order : Long.compare(placeInLog(row), others.placeInLog(other));
+        if (order == 0 && isAdded(row) != others.isAdded(other)) {
+            return isAdded(row)
+                    ? -others.compareRank(other, this, row, ranks)
+                    : log(row) >= others.log(other)
+                                    && ranks.turnOf(partition(row), position(row)) >= others.position(other)
+                            ? 1
+                            : -1;
+        }
         order = order != 0 ? order : Integer.compare(partition(row), others.partition(other));
         return order != 0 ? order : Long.compare(position(row), others.position(other));
     }

@@ -9,6 +9,7 @@ import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.ResolveTools;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -50,13 +51,25 @@ record ResolvedBoundary(Cut cut, int deletions, boolean splitsBatches) {
         return new ResolvedBoundary(cut.withPositions(seen), count);
     }
 
-    /** A later boundary, or one on the way to it if that has far more new rows than these. Each partition gets its share. */
+    /**
+     * A later boundary, or one on the way to it if that has far more new rows than these. Each log gets its share. Added rows come only once
+     * the logs are through, since they rank by the rows that came before them.
+     */
     ResolvedBoundary toward(ResolvedBoundary later, TableDefinition table, long maxRows) {
-        long parts = Math.ceilDiv(later.rowsSince(this), maxRows);
+        int logs = table.partitionCount();
+        long addedRows = later.cut.partitionCount() > logs ? later.rowsSince(this, logs) : 0;
+        long logRows = later.rowsSince(this) - addedRows;
+        long parts = Math.ceilDiv(logRows, maxRows);
         long[] positions = later.positions().clone();
-        for (int partition = 0; parts > 1 && partition < positions.length; partition++) {
+        for (int partition = 0; parts > 1 && partition < logs; partition++) {
             long rows = later.rowsSince(this, partition);
             positions[partition] -= rows - Math.ceilDiv(rows, parts);
+        }
+        if (addedRows > 0) {
+            boolean areLogsThrough = Arrays.equals(positions, 0, logs, later.positions(), 0, logs);
+            positions[logs] = areLogsThrough
+                    ? positions[logs] - addedRows + Math.clamp(maxRows - logRows, 1, addedRows)
+                    : cut.position(logs);
         }
         Cut between = later.cut.withPositions(positions);
         if (between.equals(later.cut)) {

@@ -255,7 +255,11 @@ final class Resolver implements AutoCloseable {
             throw behind();
         }
         try (ResolvedChain.Held held = known.chain.hold()) {
-            DeadAtCut dead = DeadAtCut.of(held.pieces, question.cut(), question.times());
+            DeadAtCut dead = DeadAtCut.of(
+                    held.pieces,
+                    question.cut(),
+                    question.times(),
+                    () -> parts.resolveTools().ranksAt(table(), question.cut().cut(), deadline));
             return new ResolverProtocol.Answer(
                     question.wantsLists() || dead.gap() != null ? dead.lists() : List.of(),
                     dead.gap(),

@@ -76,7 +76,9 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
                                 + keyCount
                                 + nullWords
                                 + otherCount
-                                + (ranks.parts().isEmpty() ? 0 : 1))
+                                + (Arrays.stream(partitions, 0, zeros.length).anyMatch(partition -> partition == logs)
+                                        ? 1
+                                        : 0))
                 + Arrays.stream(values).mapToLong(RowPacker::longWords).sum()));
         long[] words = rows.words;
         for (int row = 0; row < zeros.length; row++) {
@@ -96,14 +98,10 @@ record RowPacker(@Nullable Column time, @Nullable Column version, List<Column> k
             }
             boolean isAdded = partitions[row] == logs;
             if (isAdded) {
-                words[at++] = ranks.basisOf(positions[row]);
+                words[at++] = ranks.leastLogOf(logs, positions[row]);
             }
             words[start] = PackedRows.head(
-                    at - start,
-                    keyEnd - start - PackedRows.TIME,
-                    isAdded ? logs - 1 : (int) partitions[row],
-                    isAdded,
-                    signs[row] < 0);
+                    at - start, keyEnd - start - PackedRows.TIME, (int) partitions[row], isAdded, signs[row] < 0);
             rows.end = at;
         }
         return rows;

@@ -3,6 +3,7 @@ package io.tidewater.derived.resolved;
 import io.tidewater.columns.vector.ColumnValues;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -89,24 +90,43 @@ final class StepResolver {
     boolean seed(TableDefinition table, Cut cut, ResolverBudget budget, Deadline deadline) {
         AddedRanks ranks = ranksAt(table, cut, deadline);
         long bytesLeft = MAX_SEEDED_SHARE * budget.indexBytes();
-        try (BatchStream stored = scans.scan(
-                new ScanRequest(cut, null, packer.columns(), held().filters(table, List.of()), null), deadline)) {
-            for (ColumnBatch batch = stored.next(); batch != null; batch = stored.next()) {
-                PackedRows rows = packer.pack(batch, ranks);
-                for (int row = 0; row < rows.end; row += rows.length(row)) {
-                    long hash = rows.hash(row);
-                    WinnerIndex index = indexFor(rows, row, hash, budget);
-                    if (index != null) {
-                        index.offer(rows, row, hash);
+        List<PositionRanges> passes = floatingLast(PositionRanges.upTo(cut.positions()), ranks);
+        for (PositionRanges ranges : passes) {
+            try (BatchStream stored = scans.scan(
+                    new ScanRequest(
+                            cut,
+                            passes.size() == 1 ? null : ranges,
+                            packer.columns(),
+                            held().filters(table, List.of()),
+                            null),
+                    deadline)) {
+                for (ColumnBatch batch = stored.next(); batch != null; batch = stored.next()) {
+                    PackedRows rows = packer.pack(batch, ranks);
+                    for (int row = 0; row < rows.end; row += rows.length(row)) {
+                        long hash = rows.hash(row);
+                        WinnerIndex index = indexFor(rows, row, hash, budget);
+                        if (index != null) {
+                            index.offer(rows, row, hash, ranks);
+                        }
                     }
-                }
-                bytesLeft -= rows.sizeBytes();
-                if (bytesLeft < 0) {
-                    return false;
+                    bytesLeft -= rows.sizeBytes();
+                    if (bytesLeft < 0) {
+                        return false;
+                    }
                 }
             }
         }
         return true;
+    }
+
+    /** The same rows, for one scan or two. */
+    private List<PositionRanges> floatingLast(PositionRanges all, AddedRanks ranks) {
+        PositionRanges floating = all.intersect(PositionRanges.of(packer.logs(), ranks.floatsAfter(), Long.MAX_VALUE));
+        return floating.isEmpty()
+                ? List.of(all)
+                : Stream.of(all.minus(floating), floating)
+                        .filter(ranges -> !ranges.isEmpty())
+                        .toList();
     }
 
     /**
@@ -134,9 +154,9 @@ final class StepResolver {
         WinnerIndex soughtKeys = new WinnerIndex(TimeRange.ALL);
         long rowCount = 0;
         long sizeBytes = 0;
-        if (!read.isEmpty()) {
+        for (PositionRanges ranges : read.isEmpty() ? List.<PositionRanges>of() : floatingLast(to.since(from), ranks)) {
             ScanRequest request =
-                    new ScanRequest(to.cut(), to.since(from), packer.columns(), read.filters(table, List.of()), null);
+                    new ScanRequest(to.cut(), ranges, packer.columns(), read.filters(table, List.of()), null);
             try (BatchStream added = scans.scan(request, deadline)) {
                 for (ColumnBatch batch = added.next(); batch != null; batch = added.next()) {
                     rowCount += batch.rowCount();
@@ -147,9 +167,9 @@ final class StepResolver {
 
                         WinnerIndex index = deleted.contains(time) ? null : indexFor(rows, row, hash, budget);
                         if (index != null) {
-                            deaths.add(index, rows, row, hash);
+                            deaths.add(index, rows, row, hash, ranks);
                         } else if (lookedUp.contains(time) && !skipped.contains(time)) {
-                            soughtKeys.offer(rows, row, hash);
+                            soughtKeys.offer(rows, row, hash, ranks);
                             sought = sought.with(time);
                         } else {
                             unresolved = unresolved.with(time);
@@ -174,13 +194,15 @@ final class StepResolver {
         if (found == null) {
             unresolved = unresolved.span(sought);
         } else {
-            deaths.addAll(found, from.positions(), to.positions());
+            deaths.addAll(found, from.positions(), to.positions(), ranks);
         }
         return new Step(deaths, unresolved, found == null, sizeBytes, Math.max(0, to.rowsSince(from) - rowCount));
     }
 
     private AddedRanks ranksAt(TableDefinition table, Cut cut, Deadline deadline) {
-        return cut.partitionCount() > table.partitionCount() ? tools.ranksAt(table, cut, deadline) : AddedRanks.NONE;
+        return cut.partitionCount() > table.partitionCount()
+                ? tools.ranksAt(table, cut, deadline)
+                : AddedRanks.none(table.partitionCount());
     }
 
     private TimeRange hiddenBetween(TableDefinition table, int after, int through, Deadline deadline) {

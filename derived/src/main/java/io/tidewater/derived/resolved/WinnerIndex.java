@@ -1,6 +1,7 @@
 package io.tidewater.derived.resolved;
 
 import io.tidewater.core.Position;
+import io.tidewater.spi.table.AddedRanks;
 import java.util.Arrays;
 
 /** The highest row of each primary key, from some time on. It makes room by forgetting its earliest times. One thread uses it. */
@@ -46,12 +47,15 @@ final class WinnerIndex {
     /** Makes the row its key's winner. */
     void put(int slot, PackedRows others, int other, long hash) {
         int old = rowAt(slot);
+        long log = old == ABSENT ? 0 : others.logAfter(other, rows, old);
         if (old != ABSENT && rows.length(old) == others.length(other)) {
             System.arraycopy(others.words, other, rows.words, old, others.length(other));
+            rows.raiseLog(old, log);
             return;
         }
         slots[slot] = hash >>> 32 << 32 | (rows.add(others, other) + 1);
         if (old != ABSENT) {
+            rows.raiseLog(rowAt(slot), log);
             rows.words[old + PackedRows.POSITION] = Position.NONE;
         } else if (++count > slots.length / 4 * 3) {
             resize(2 * slots.length);
@@ -59,9 +63,9 @@ final class WinnerIndex {
     }
 
     /** The same if it outranks the winner so far. */
-    void offer(PackedRows others, int other, long hash) {
+    void offer(PackedRows others, int other, long hash, AddedRanks ranks) {
         int slot = find(others, other, hash);
-        if (rowAt(slot) == ABSENT || rows.compareRank(rowAt(slot), others, other) < 0) {
+        if (rowAt(slot) == ABSENT || rows.compareRank(rowAt(slot), others, other, ranks) < 0) {
             put(slot, others, other, hash);
         }
     }

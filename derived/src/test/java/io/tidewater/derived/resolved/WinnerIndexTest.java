@@ -2,6 +2,7 @@ package io.tidewater.derived.resolved;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.spi.table.AddedRanks;
 import org.junit.jupiter.api.Test;
 
 class WinnerIndexTest {
@@ -11,7 +12,7 @@ class WinnerIndexTest {
         for (int time = 1; time <= 10_000; time++) {
             PackedRows row = rowAt(time);
             index.makeRoom(row.end, 1 << 20);
-            index.offer(row, 0, row.hash(0));
+            index.offer(row, 0, row.hash(0), AddedRanks.none(1));
         }
 
         index.makeRoom(0, 32 << 10);

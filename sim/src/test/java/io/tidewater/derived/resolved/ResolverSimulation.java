@@ -16,6 +16,8 @@ import io.tidewater.scan.RowMask;
 import io.tidewater.spi.cluster.History;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.TableEdits;
+import io.tidewater.spi.table.AddedRanks;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the real steps, chain and reads of the stage {@code resolved} through random writes, failures, merges, failovers and retention,
+ * Takes the real steps, chain and reads of the stage {@code resolved} through random writes, edits, failures, merges, failovers and retention,
  * with far too little memory. At random cuts, the rows that scans keep and those that views subtract must be the definition's. DELETEs
  * need DuckDB, which is outside the simulation.
  */
@@ -45,7 +47,11 @@ final class ResolverSimulation {
     private @Nullable StepResolver stepper;
     private long now = 30;
 
-    ResolverSimulation(long seed) {
+    /** The level at which edits add rows, or 0 if there are none. */
+    private int level;
+
+    ResolverSimulation(long seed, boolean hasEdits) {
+        level = hasEdits ? Edit.LEVEL : 0;
         random = new SplittableRandom(seed);
         table = new SimTable(random.nextBoolean() ? "TEXT" : "BIGINT");
         definition = table.definition;
@@ -60,7 +66,8 @@ final class ResolverSimulation {
         long first = Long.parseLong(arguments[0]);
         for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
             try {
-                new ResolverSimulation(seed).run();
+                new ResolverSimulation(seed, false).run();
+                new ResolverSimulation(seed, true).run();
             } catch (AssertionError | RuntimeException e) {
                 System.out.println("seed %d: %s".formatted(seed, e.toString().replace('\n', ' ')));
                 System.exit(1);
@@ -78,6 +85,13 @@ final class ResolverSimulation {
                 case 3, 4, 5 -> rewrite();
                 case 6, 7, 8, 9, 10, 11, 12 -> step();
                 case 13, 14, 15, 16, 17 -> read();
+                case 18, 19, 20, 21, 22 -> {
+                    if (level == 0) {
+                        write();
+                    } else {
+                        edit();
+                    }
+                }
                 default -> write();
             }
         }
@@ -92,6 +106,56 @@ final class ResolverSimulation {
                 time,
                 random.nextInt(3),
                 random.nextInt(5) == 0 ? null : "é".repeat(random.nextInt(10)));
+    }
+
+    /** Rows may have been streamed since it read, and steps and reads may have had them. */
+    private void edit() {
+        level = random.nextInt(3) == 0 ? AddedRanks.LEVEL : level;
+        int count = random.nextInt(5);
+        for (int row = 1; row <= count; row++) {
+            table.rows.add(new SimTable.Row(
+                    SimTable.PARTITIONS,
+                    table.edits.through() + row,
+                    random.nextInt(4),
+                    now - random.nextInt(3),
+                    random.nextInt(1, 3),
+                    null));
+        }
+        table.edits.add(positionsAmong(table.rows, 15), count, count > 0 && level >= AddedRanks.LEVEL);
+    }
+
+    /** Each log's, short of up to so many of the last rows. */
+    private long[] positionsAmong(List<SimTable.Row> rows, int reach) {
+        long[] positions = new long[SimTable.PARTITIONS];
+        Arrays.setAll(
+                positions,
+                partition -> rows.stream()
+                        .limit(Math.max(0, rows.size() - random.nextInt(reach)))
+                        .filter(row -> row.partition() == partition)
+                        .mapToLong(SimTable.Row::position)
+                        .max()
+                        .orElse(0));
+        return positions;
+    }
+
+    /** A cut has whole edits, each with its basis, but may lack some whose basis it has. */
+    private long[] withSomeEdits(long[] ofLogs) {
+        List<Edit> possible = table.edits.all.stream()
+                .takeWhile(edit -> edit.liesWithin(ofLogs, 1)
+                        && edit.added().through() <= chain.end().cut().position(SimTable.PARTITIONS))
+                .toList();
+        return possible.isEmpty()
+                ? ofLogs
+                : possible.get(Math.max(0, possible.size() - random.nextInt(1, 3)))
+                        .extend(ofLogs);
+    }
+
+    private DeadAtCut deadAt(ResolvedBoundary cut, List<ColumnFilter> filters) {
+        return DeadAtCut.of(
+                chain.pieces(),
+                cut,
+                TimeRange.of(definition, filters),
+                () -> table.edits.tools.ranksAt(definition, cut.cut(), NEVER));
     }
 
     private void raiseFloor() {
@@ -114,7 +178,7 @@ final class ResolverSimulation {
         table.fails = () -> readsLeft[0]-- <= 0;
         try {
             if (current == null) {
-                current = new StepResolver(packer, table, null, someRecentTimes());
+                current = new StepResolver(packer, table, table.edits.tools, someRecentTimes());
                 if (!current.seed(definition, to.cut().withPositions(from.positions()), budget, NEVER)) {
                     return;
                 }
@@ -153,7 +217,7 @@ final class ResolverSimulation {
             UnresolvedRange.Found found = new UnresolvedRange.Found();
             if (!gap.times().isEmpty()) {
                 for (UnresolvedRange.Part part : gap.divide(definition, table.floors, 3, Map.of(), table, NEVER)) {
-                    part.range().find(definition, table.floors, part.filters(), table, null, found, NEVER);
+                    part.range().find(definition, table.floors, part.filters(), table, table.edits.tools, found, NEVER);
                 }
             }
             run.forEach(piece -> found.rows.addAll(open(piece.summary().dead())));
@@ -181,29 +245,20 @@ final class ResolverSimulation {
     private void read() {
         List<SimTable.Row> rows =
                 table.within(chain.end().cut().withFloors(Floors.NONE)).toList();
-        long[] positions = new long[SimTable.PARTITIONS];
         int reach = random.nextBoolean() ? 15 : rows.size() + 1;
-        Arrays.setAll(
-                positions,
-                partition -> rows.stream()
-                        .limit(Math.max(0, rows.size() - random.nextInt(reach)))
-                        .filter(row -> row.partition() == partition)
-                        .mapToLong(SimTable.Row::position)
-                        .max()
-                        .orElse(0));
-        Cut cut = table.cut().withPositions(positions);
+        Cut cut = table.cut().withPositions(withSomeEdits(positionsAmong(rows, reach)));
         TimeRange times = someRecentTimes().intersect(TimeRange.before(now + 3 - random.nextInt(6)));
         if (times.isEmpty()) {
             return;
         }
         List<ColumnFilter> filters = times.filters(definition, List.of());
-        DeadAtCut known = DeadAtCut.of(chain.pieces(), new ResolvedBoundary(cut, 0), TimeRange.of(definition, filters));
+        DeadAtCut known = deadAt(new ResolvedBoundary(cut, 0), filters);
         check(cut, times, known, null);
         UnresolvedRange gap = known.gap();
         if (gap != null) {
             ListedAhead.nearerEnd(gap, chain.pieces().stream().map(ResolvedPiece::to))
                     .ifPresent(end -> {
-                        DeadAtCut later = DeadAtCut.of(chain.pieces(), end, TimeRange.of(definition, filters));
+                        DeadAtCut later = deadAt(end, filters);
                         if (later.gap() == null && later.floorMicros() <= known.floorMicros()) {
                             check(
                                     cut,
@@ -227,7 +282,16 @@ final class ResolverSimulation {
     private void check(Cut cut, TimeRange times, DeadAtCut known, ListedAhead ahead) {
         List<ColumnFilter> filters = times.filters(definition, List.of());
         UnlistedRows unlisted = UnlistedRows.find(
-                definition, cut, filters, known.gap(), ahead, known.floorMicros(), false, table, null, NEVER);
+                definition,
+                cut,
+                filters,
+                known.gap(),
+                ahead,
+                known.floorMicros(),
+                false,
+                table,
+                table.edits.tools,
+                NEVER);
         PositionLookup kept = open(unlisted.liveRows(known.lists()));
         List<PositionLookup> subtracted = Stream.concat(
                         known.lists().stream().map(list -> RowMask.only(definition.timeFieldId(), List.of(list))),

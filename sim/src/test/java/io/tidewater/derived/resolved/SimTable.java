@@ -31,7 +31,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +55,7 @@ final class SimTable implements Scans {
 
     final TableDefinition definition;
     final List<Row> rows = new ArrayList<>();
+    final SimEdits edits = new SimEdits();
     Floors floors = Floors.NONE;
     /** Says whether a scan fails here. */
     BooleanSupplier fails = () -> false;
@@ -80,7 +80,9 @@ final class SimTable implements Scans {
     }
 
     Cut cut() {
-        return new Cut(definition.id(), ends.clone(), definition.schema().version(), floors);
+        long[] positions =
+                edits.all.isEmpty() ? ends.clone() : edits.all.getLast().extend(ends);
+        return new Cut(definition.id(), positions, definition.schema().version(), floors);
     }
 
     Stream<Row> within(Cut cut) {
@@ -90,10 +92,27 @@ final class SimTable implements Scans {
     }
 
     Set<Row> liveAt(Cut cut) {
-        return Set.copyOf(within(cut)
-                .collect(Collectors.toMap(
-                        row -> List.of(row.meter, row.time), row -> row, BinaryOperator.maxBy(Row.RANK)))
-                .values());
+        return within(cut).collect(Collectors.groupingBy(row -> List.of(row.meter, row.time))).values().stream()
+                .map(this::winnerOf)
+                .collect(Collectors.toSet());
+    }
+
+    /** The last added row of the highest version wins, unless the best streamed one came after it. It knows nothing of logs and turns. */
+    private Row winnerOf(List<Row> ofKey) {
+        Row top = ofKey.stream().max(Row.RANK).orElseThrow();
+        Row streamed = ofKey.stream()
+                .filter(row -> row.version == top.version && row.partition < PARTITIONS)
+                .max(Row.RANK)
+                .orElse(top);
+        if (streamed.equals(top)) {
+            return top;
+        }
+        boolean hasRowOfLevel7 = ofKey.stream()
+                .anyMatch(row -> row.version == top.version
+                        && row.partition == PARTITIONS
+                        && edits.of(row.position).added().floatsAfter() == null);
+        boolean isLater = streamed.position > edits.of(top.position).basis().get(streamed.partition);
+        return isLater && (!hasRowOfLevel7 || streamed.partition == PARTITIONS - 1) ? streamed : top;
     }
 
     @Override

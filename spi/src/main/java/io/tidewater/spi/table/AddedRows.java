@@ -5,6 +5,7 @@ import io.tidewater.core.Since;
 import io.tidewater.core.Token;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions that a table's edits have given to rows. They lie in one more partition, which has no log. As in a log, none has the index 0.
@@ -14,10 +15,17 @@ import java.util.stream.Stream;
  * @param lastTime no row has a later value in the time column, in the unit of that column
  * @param historyId of the history that gave the last one
  * @param leaps oldest first
+ * @param floatsAfter the rows beyond it {@linkplain AddedRanks float}. Null if none does
  */
 @Since(Edit.LEVEL)
-public record AddedRows(long through, long lastTime, long historyId, List<Leap> leaps) {
-    public static final AddedRows NONE = new AddedRows(Position.NONE, Long.MIN_VALUE, Token.NO_HISTORY, List.of());
+public record AddedRows(
+        long through,
+        long lastTime,
+        long historyId,
+        List<Leap> leaps,
+        @Since(AddedRanks.LEVEL) @Nullable Long floatsAfter) {
+    public static final AddedRows NONE =
+            new AddedRows(Position.NONE, Long.MIN_VALUE, Token.NO_HISTORY, List.of(), null);
 
     private static final long ROWS_PER_EPOCH = 0xFFFF_FFFFL;
 
@@ -50,7 +58,7 @@ public record AddedRows(long through, long lastTime, long historyId, List<Leap> 
      */
     public AddedRows resumedIn(long history, boolean isRestored, int logEpoch) {
         if (through == Position.NONE ? !isRestored : historyId == history) {
-            return new AddedRows(through, lastTime, history, leaps);
+            return new AddedRows(through, lastTime, history, leaps, floatsAfter);
         }
         long epoch = Math.max(Position.epoch(through) + 1, logEpoch + count(Position.NONE, through) / ROWS_PER_EPOCH);
         long start = Position.of(Math.toIntExact(epoch), 0);
@@ -59,11 +67,17 @@ public record AddedRows(long through, long lastTime, long historyId, List<Leap> 
                 lastTime,
                 history,
                 Stream.concat(leaps.stream(), Stream.of(new Leap(through, start)))
-                        .toList());
+                        .toList(),
+                floatsAfter);
+    }
+
+    /** The same, but that all later rows float. */
+    public AddedRows floating() {
+        return floatsAfter != null ? this : new AddedRows(through, lastTime, historyId, leaps, through);
     }
 
     public AddedRows plus(long rows, long theirLastTime) {
-        return new AddedRows(advance(through, rows), Math.max(lastTime, theirLastTime), historyId, leaps);
+        return new AddedRows(advance(through, rows), Math.max(lastTime, theirLastTime), historyId, leaps, floatsAfter);
     }
 
     /** Whether a row has this position, or it is {@link Position#NONE}. */

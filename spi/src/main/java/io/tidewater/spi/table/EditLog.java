@@ -36,7 +36,8 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
      * The edits after the run before it, up to and including {@code last}.
      *
      * @param hasImports whether one of them has {@linkplain Edit#imported imported} files
-     * @param ranks the {@link AddedRanks} of their rows, if the table has a primary key. They are kept as positions are
+     * @param ranks the {@link AddedSteps} of their rows in the last log, if the table has a primary key. They are kept as positions are
+     * @param otherRanks likewise in the other logs, if any of the rows {@linkplain AddedRanks floats}
      */
     public record Run(
             int last,
@@ -44,7 +45,8 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
             List<Deletion> removed,
             StoredObject page,
             boolean hasImports,
-            @Nullable DeletedPositions ranks) {}
+            @Nullable DeletedPositions ranks,
+            @Since(AddedRanks.LEVEL) @Nullable DeletedPositions otherRanks) {}
 
     /** Reads the page of a run: its parts, as a log of their own. It may block. */
     public interface Pages {
@@ -65,6 +67,11 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
 
         /** See {@link Run#ranks}. */
         default @Nullable DeletedPositions ranksOf(EditLog page) {
+            return null;
+        }
+
+        /** See {@link Run#otherRanks}. */
+        default @Nullable DeletedPositions otherRanksOf(EditLog page) {
             return null;
         }
     }
@@ -106,7 +113,13 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
         boolean hasImports =
                 runs.stream().anyMatch(Run::hasImports) || recent.stream().anyMatch(edit -> edit.imported() != null);
         return new Run(
-                count(), level, folder.merge(removed().toList()), folder.write(this), hasImports, folder.ranksOf(this));
+                count(),
+                level,
+                folder.merge(removed().toList()),
+                folder.write(this),
+                hasImports,
+                folder.ranksOf(this),
+                folder.otherRanksOf(this));
     }
 
     /** What the edits after the given one have imported. It reads only the pages that have some. */
@@ -126,8 +139,9 @@ public record EditLog(List<Run> runs, List<Edit> recent) {
                 .flatMap(List::stream);
     }
 
-    Stream<DeletedPositions> ranks() {
-        return runs.stream().flatMap(run -> Stream.ofNullable(run.ranks));
+    private Stream<DeletedPositions> ranks() {
+        return runs.stream()
+                .flatMap(run -> Stream.concat(Stream.ofNullable(run.ranks), Stream.ofNullable(run.otherRanks)));
     }
 
     /** The objects that a read with all its edits may need. */

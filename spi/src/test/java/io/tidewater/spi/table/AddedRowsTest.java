@@ -51,7 +51,7 @@ class AddedRowsTest {
     }
 
     @Test
-    void foldedRanksGiveEachRowItsEditsBasis() {
+    void foldedRanksGiveEachStreamedRowTheAddedOnesBeforeIt() {
         EditLog.Folder folder = new EditLog.Folder() {
             @Override
             public StoredObject write(EditLog page) {
@@ -65,7 +65,7 @@ class AddedRowsTest {
 
             @Override
             public DeletedPositions ranksOf(EditLog page) {
-                return new DeletedPositions(ranksIn(page).toBytes(), null);
+                return new DeletedPositions(ranksIn(page).lastLogToBytes(), null);
             }
         };
         Random random = new Random(1);
@@ -88,17 +88,19 @@ class AddedRowsTest {
                             null,
                             null),
                     folder);
-            assertThat(LongStream.rangeClosed(1, bases.size())
-                            .map(ranksIn(log)::basisOf)
-                            .boxed()
-                            .toList())
-                    .isEqualTo(bases);
+            AddedRanks ranks = ranksIn(log);
+            assertThat(LongStream.rangeClosed(1, basis + 1)
+                            .allMatch(streamed -> ranks.turnOf(0, streamed)
+                                    == bases.stream()
+                                            .filter(read -> read < streamed)
+                                            .count()))
+                    .isTrue();
         }
-        assertThat(ranksIn(log).toBytes())
+        assertThat(ranksIn(log).lastLogToBytes())
                 .hasSize(2 * Long.BYTES * Set.copyOf(bases).size());
     }
 
     private static AddedRanks ranksIn(EditLog log) {
-        return AddedRanks.of(log, stored -> ByteBuffer.wrap(stored.bytes()));
+        return AddedRanks.of(log, stored -> ByteBuffer.wrap(stored.bytes()), 1);
     }
 }

@@ -4,7 +4,6 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.CutExpiry;
@@ -19,6 +18,7 @@ import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.PrimaryKey;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,8 +65,11 @@ public final class DeadRows {
     /** The input that has the steps of the {@link AddedRanks}. */
     private static final String STEPS = "added_steps";
 
-    /** A row's position, or for an added row that of the last log after which it ranks. */
-    private static final String RANK = "row_rank";
+    /** The log in which a row ranks. */
+    private static final String LOG = "row_log";
+
+    /** See {@link AddedRanks#turnOf}. */
+    private static final String TURN = "row_turn";
 
     /** No condition moves past a limit, so none can fail on a dead row. This one is more than any table has. */
     private static final String BARRIER = " LIMIT " + (1L << 61);
@@ -175,7 +178,7 @@ public final class DeadRows {
     /** Null if the cut has no added rows that need them. It may block. */
     @Nullable
     AddedRanks addedRanks() {
-        return needsRanks(table, cut) ? edited.ranksThrough(cut.position(table.partitionCount())) : null;
+        return needsRanks(table, cut) ? edited.ranksThrough(table, cut.position(table.partitionCount())) : null;
     }
 
     TableDefinition table() {
@@ -293,35 +296,68 @@ public final class DeadRows {
         };
     }
 
-    /** The stored rows, with a {@link #RANK} if they need one. It finds an added row's step by halving, since DuckDB may plan a join by ranges as a nested loop. */
+    /** The stored rows, with a {@link #LOG} and a {@link #TURN} if they need them. */
     private String ranked(Map<String, Input> inputs) {
         AddedRanks ranks = addedRanks();
         if (ranks == null) {
             return STORED;
         }
+        int logs = table.partitionCount();
+        String rows = withTurns(ranks, inputs);
+        String log = "CASE WHEN %s THEN %s WHEN %s <= %s THEN %s ELSE 0 END"
+                .formatted(
+                        isStreamed(), nameOf(Column.PARTITION), nameOf(Column.POSITION), ranks.floatsAfter(), logs - 1);
+        if (cut.position(logs) <= ranks.floatsAfter()) {
+            return with(log, LOG, rows);
+        }
+        String highest = "max(%s) OVER (PARTITION BY %s, %s ORDER BY %s, %s ROWS UNBOUNDED PRECEDING)"
+                .formatted(log, namesOf(key), namesOf(version), TURN, isStreamed());
+        return with(
+                "CASE WHEN %s THEN %s ELSE %s END".formatted(isStreamed(), nameOf(Column.PARTITION), highest),
+                LOG,
+                rows);
+    }
+
+    /** It finds a row's step among its log's by halving, since DuckDB may plan a join by ranges as a nested loop. */
+    private String withTurns(AddedRanks ranks, Map<String, Input> inputs) {
         List<Column> columns = List.of(
-                new Column(0, "ends", ColumnType.BIGINT, false), new Column(1, "bases", ColumnType.BIGINT, false));
+                new Column(0, "log", ColumnType.INTEGER, false),
+                new Column(1, "ends", ColumnType.BIGINT, false),
+                new Column(2, "bases", ColumnType.BIGINT, false));
         BatchBuilder steps = new BatchBuilder(columns);
-        ranks.forEachStep((through, basis) -> {
-            steps.column(0).addLong(through);
-            steps.column(1).addLong(basis);
-        });
-        ColumnBatch all = steps.build();
-        inputs.put(STEPS, new Input.Batches(Results.columnsOf(columns), List.of(all)));
+        // By log, how many steps come before its own.
+        int[] starts = new int[table.partitionCount() + 1];
+        int most = 0;
+        for (int each = 0; each < table.partitionCount(); each++) {
+            int log = each;
+            starts[log + 1] = starts[log];
+            ranks.stepsOf(log).forEach((through, basis) -> {
+                steps.column(0).addInt(log);
+                steps.column(1).addLong(through);
+                steps.column(2).addLong(basis);
+                starts[log + 1]++;
+            });
+            most = Math.max(most, starts[log + 1] - starts[log]);
+        }
+        inputs.put(STEPS, new Input.Batches(Results.columnsOf(columns), List.of(steps.build())));
         String position = nameOf(Column.POSITION);
-        String rows = with(
-                "0",
-                "passed",
-                STORED
-                        + " CROSS JOIN (SELECT list(ends ORDER BY ends) AS ends, list(bases ORDER BY ends) AS bases FROM "
-                        + STEPS + ")");
-        for (int stride = Integer.highestOneBit(all.rowCount()); stride > 0; stride /= 2) {
+        String rows = """
+                (SELECT *, starts[%1$s + 1] AS passed, starts[%1$s + 2] AS last_step FROM %2$s CROSS JOIN (SELECT %3$s AS starts, \
+                list(ends ORDER BY log, ends) AS ends, list(bases ORDER BY log, ends) AS bases FROM %4$s))\
+                """.formatted(nameOf(Column.PARTITION), STORED, Arrays.toString(starts), STEPS);
+        for (int stride = Integer.highestOneBit(most); stride > 0; stride /= 2) {
             rows =
-                    "(SELECT * REPLACE (passed + CASE WHEN ends[passed + %1$s] < %2$s THEN %1$s ELSE 0 END AS passed) FROM %3$s)"
+                    "(SELECT * REPLACE (passed + CASE WHEN passed + %1$s <= last_step AND bases[passed + %1$s] < %2$s THEN %1$s ELSE 0 END AS passed) FROM %3$s)"
                             .formatted(stride, position, rows);
         }
-        return "(SELECT * EXCLUDE (ends, bases, passed), CASE WHEN %s < %s THEN %s ELSE bases[passed + 1] END AS %s FROM %s)"
-                .formatted(nameOf(Column.PARTITION), table.partitionCount(), position, RANK, rows);
+        String turn = "CASE WHEN NOT %s THEN %s WHEN passed > starts[%s + 1] THEN ends[passed] ELSE %s END"
+                .formatted(isStreamed(), position, nameOf(Column.PARTITION), Position.NONE);
+        return "(SELECT * EXCLUDE (starts, ends, bases, passed, last_step), %s AS %s FROM %s)"
+                .formatted(turn, TURN, rows);
+    }
+
+    private String isStreamed() {
+        return "(%s < %s)".formatted(nameOf(Column.PARTITION), table.partitionCount());
     }
 
     /** Each becomes a list. In a join by partition DuckDB may hash the stored rows, whose few values make that a hundred times slower. */
@@ -391,9 +427,7 @@ public final class DeadRows {
         List<String> values =
                 new ArrayList<>(rank().stream().map(DeadRows::nameOf).toList());
         if (needsRanks(table, cut)) {
-            values.addAll(
-                    version.size(),
-                    List.of("least(%s, %s)".formatted(nameOf(Column.PARTITION), table.partitionCount() - 1), RANK));
+            values.addAll(version.size(), List.of(LOG, TURN, isStreamed()));
         }
         return values;
     }

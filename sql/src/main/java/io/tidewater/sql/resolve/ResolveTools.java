@@ -32,7 +32,7 @@ public record ResolveTools(Engine engine, Catalog catalog) {
         List<Deletion> between(int after, int through, Predicate<Deletion> isWanted);
 
         /** Those of the added rows up to this position. */
-        default AddedRanks ranksThrough(long position) {
+        default AddedRanks ranksThrough(TableDefinition table, long position) {
             throw new UnsupportedOperationException();
         }
     }
@@ -50,12 +50,12 @@ public record ResolveTools(Engine engine, Catalog catalog) {
             }
 
             @Override
-            public AddedRanks ranksThrough(long position) {
+            public AddedRanks ranksThrough(TableDefinition table, long position) {
                 EditStore edits = catalog.edits();
                 if (edits.known(tableId).log().added().through() < position) {
                     deadline.await(catalog.whenCurrent(tableId, deadline));
                 }
-                return ranksOf(edits.known(tableId).log(), deadline);
+                return ranksOf(table, edits.known(tableId).log(), deadline);
             }
         };
     }
@@ -63,12 +63,12 @@ public record ResolveTools(Engine engine, Catalog catalog) {
     /** They cover the cut's added rows, if the table needs them. It may block on the store. */
     public AddedRanks ranksAt(TableDefinition table, Cut cut, Deadline deadline) {
         return DeadRows.needsRanks(table, cut)
-                ? editsOf(table.id(), deadline).ranksThrough(cut.position(table.partitionCount()))
-                : AddedRanks.NONE;
+                ? editsOf(table.id(), deadline).ranksThrough(table, cut.position(table.partitionCount()))
+                : AddedRanks.none(table.partitionCount());
     }
 
-    public AddedRanks ranksOf(EditLog log, Deadline deadline) {
-        return AddedRanks.of(log, ranks -> catalog.positionsOf(ranks, deadline));
+    public AddedRanks ranksOf(TableDefinition table, EditLog log, Deadline deadline) {
+        return AddedRanks.of(log, ranks -> catalog.positionsOf(ranks, deadline), table.partitionCount());
     }
 
     /** Its calls never block, and may give more rows than are asked for. They serve only to tell whether there can be any. */

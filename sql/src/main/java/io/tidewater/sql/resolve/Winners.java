@@ -105,10 +105,31 @@ public final class Winners {
         }
         int logs = dead.table().partitionCount();
         long[] versions = dead.rank().size() > 2 ? valuesOf(dead.rank().getFirst()).words : new long[rowCount];
-        return Comparator.<Integer>comparingLong(row -> versions[row])
-                .thenComparingLong(row -> Math.min(partitions[row], logs - 1))
-                .thenComparingLong(row -> partitions[row] < logs ? positions[row] : added.basisOf(positions[row]))
-                .thenComparing(orderBy(dead.rank()));
+        long[] turns = new long[rowCount];
+        int[] rowLogs = new int[rowCount];
+        Arrays.setAll(turns, row -> added.turnOf((int) partitions[row], positions[row]));
+        Arrays.setAll(rowLogs, row -> added.leastLogOf((int) partitions[row], positions[row]));
+        Comparator<Integer> byVersion = Comparator.comparingLong(row -> versions[row]);
+        Comparator<Integer> byTurn =
+                Comparator.<Integer>comparingLong(row -> turns[row]).thenComparing(row -> partitions[row] < logs);
+        if (IntStream.range(0, rowCount).anyMatch(row -> partitions[row] == logs)) {
+            Comparator<Integer> byTie = orderBy(dead.key()).thenComparing(byVersion);
+            List<Integer> asTheyCame = IntStream.range(0, rowCount)
+                    .boxed()
+                    .sorted(byTie.thenComparing(byTurn))
+                    .toList();
+            int highest = 0;
+            for (int index = 0; index < rowCount; index++) {
+                int row = asTheyCame.get(index);
+                boolean isFirst = index == 0 || byTie.compare(asTheyCame.get(index - 1), row) != 0;
+                highest = Math.max(isFirst ? 0 : highest, rowLogs[row]);
+                rowLogs[row] = partitions[row] < logs ? rowLogs[row] : highest;
+            }
+        }
+        return byVersion
+                .thenComparingInt(row -> rowLogs[row])
+                .thenComparing(byTurn)
+                .thenComparingLong(row -> positions[row]);
     }
 
     private IntPredicate newRows() {

@@ -16,6 +16,7 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.lake.TableEdits;
 import io.tidewater.spi.stage.EditCommits;
+import io.tidewater.spi.table.AddedRanks;
 import io.tidewater.spi.table.AddedRows;
 import io.tidewater.spi.table.DeletedPositions;
 import io.tidewater.spi.table.Deletion;
@@ -294,12 +295,15 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     }
 
     private AddedRows addedWith(List<TableEdits.AddedFile> files) {
-        AddedRows next = added.plus(
-                files.stream().mapToLong(file -> file.file().rowCount()).sum(),
-                files.stream()
-                        .mapToLong(file -> highestIn(file.file(), table.timeFieldId()))
-                        .max()
-                        .orElseThrow());
+        boolean floats =
+                table.primaryKey() != null && table.partitionCount() > 1 && cluster.featureLevel() >= AddedRanks.LEVEL;
+        AddedRows next = (floats ? added.floating() : added)
+                .plus(
+                        files.stream().mapToLong(file -> file.file().rowCount()).sum(),
+                        files.stream()
+                                .mapToLong(file -> highestIn(file.file(), table.timeFieldId()))
+                                .max()
+                                .orElseThrow());
         if (files.stream()
                 .mapToLong(file -> highestIn(file.file(), Column.POSITION.fieldId()))
                 .anyMatch(position -> position != Long.MAX_VALUE && position > next.through())) {
@@ -321,8 +325,16 @@ final class EditTurn implements EditLog.Folder, AutoCloseable {
     @Override
     public @Nullable DeletedPositions ranksOf(EditLog page) {
         return table.primaryKey() != null
-                ? storePositions(tools.ranksOf(page, deadline).toBytes())
+                ? storePositions(tools.ranksOf(table, page, deadline).lastLogToBytes())
                 : null;
+    }
+
+    @Override
+    public @Nullable DeletedPositions otherRanksOf(EditLog page) {
+        byte[] steps = table.primaryKey() != null
+                ? tools.ranksOf(table, page, deadline).otherLogsToBytes()
+                : null;
+        return steps == null ? null : storePositions(steps);
     }
 
     @Override
