@@ -14,3 +14,10 @@ Scans without a key, merges and the reads of directories of keys had the same mi
 
 **Test.** `TableFilesTest.aFooterLeavesTheFilterOfKeysInItsFile_whereDamageIsNoticed`, `ScanMemoryTest.aTaskCountsItsFooters_andTakesAsFewFilesAtATimeAsFit` and `KeyDirectoryTest.aLookupCountsWhatItReads_andWithoutRoomUsesOnlyWhatIsCached`.
 They call methods that the fix added, so they were not run against the earlier code.
+
+One run each on three real nodes that shared four cores of a busy machine. No node ended.
+
+| Nodes | Days | Callers | Lookups |
+|---|---|---|---|
+| 576 MiB | 480 | 48 | All 96 right, in about 2 s |
+| 384 MiB | 2,000 | 96 | 136 right, and 56 refused with 429 or 503 |
