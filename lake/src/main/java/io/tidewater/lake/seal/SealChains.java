@@ -1,5 +1,6 @@
 package io.tidewater.lake.seal;
 
+import io.tidewater.core.Position;
 import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.settings.LakeSettings;
 import java.util.BitSet;
@@ -10,7 +11,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Shares one node's partitions of a table between two chains of seals. The <em>hurried</em> one has those that someone has lately
- * waited for, and makes small files at once. The <em>bulk</em> has the rest, and makes full-sized ones. It does no
+ * waited for or that have just come from another leader, and makes small files at once. The <em>bulk</em> has the rest, and makes full-sized ones. It does no
  * I/O and reads no clock. One thread owns it.
  *
  * <p>Neither chain takes from a partition of which the other has a seal in flight, so they can be committed in any order.
@@ -39,6 +40,12 @@ public final class SealChains {
 
     /** Those of them that wait for a bulk seal to end. */
     private final BitSet blocked = new BitSet();
+
+    /**
+     * By partition that has come from another leader, the epoch in which it came. Until the catalog has reached that, the other's
+     * seals can beat this node's. A seal is lost whole, with all that follow it, so these stay out of the bulk.
+     */
+    private final Map<Integer, Integer> contested = new HashMap<>();
 
     /** Set while waits keep coming for new partitions, where any bulk seal would be in their way. */
     private boolean hurriesAll;
@@ -85,6 +92,32 @@ public final class SealChains {
         hurried.hurry();
     }
 
+    /** This node has become the partition's leader. */
+    void gained(int partition, int epoch) {
+        contested.put(partition, epoch);
+    }
+
+    /** Makes all rows due, each in its partition's own chain. */
+    void hurryAfterMove() {
+        bulk.hurry();
+        contested.keySet().forEach(owed::set);
+        if (hasPartitions(hurried)) {
+            hurried.hurry();
+        }
+    }
+
+    /** @param boundary the catalog's positions, by partition */
+    void endContests(long[] boundary, IntPredicate isLed) {
+        contested
+                .entrySet()
+                .removeIf(contest -> !isLed.test(contest.getKey())
+                        || Position.epoch(boundary[contest.getKey()]) >= contest.getValue());
+    }
+
+    boolean hasContested() {
+        return !contested.isEmpty();
+    }
+
     /** Call it after seals have ended or failed, and before any is taken. */
     public void review() {
         owed.or(hurried.takeLostPartitions());
@@ -98,7 +131,7 @@ public final class SealChains {
     }
 
     boolean hasPartitions(SealQueue queue) {
-        return queue.equals(bulk) || hurriesAll || !owed.isEmpty() || !hurriedUntilMillis.isEmpty();
+        return queue.equals(bulk) || hurriesAll || !owed.isEmpty() || !hurriedUntilMillis.isEmpty() || hasContested();
     }
 
     /** Those that a queue's next seal may take. It does not change afterward. */
@@ -107,6 +140,7 @@ public final class SealChains {
         BitSet inOther = (isHurried ? bulk : hurried).partitionsInFlight(0);
         BitSet wanted = (BitSet) owed.clone();
         hurriedUntilMillis.keySet().forEach(wanted::set);
+        contested.keySet().forEach(wanted::set);
         boolean wantsAll = hurriesAll;
         return partition -> (wantsAll || wanted.get(partition)) == isHurried && !inOther.get(partition);
     }

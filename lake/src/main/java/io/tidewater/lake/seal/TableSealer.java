@@ -222,7 +222,7 @@ public final class TableSealer implements AutoCloseable {
         catchUp(latest, known.root());
         if (Threads.nowMillis() >= hurryAtMillis) {
             hurryAtMillis = Long.MAX_VALUE;
-            allAwaited.set(true);
+            chains.hurryAfterMove();
         }
         if (allAwaited.getAndSet(false)) {
             chains.hurryAll(latest.definition().partitionCount());
@@ -276,7 +276,7 @@ public final class TableSealer implements AutoCloseable {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
-            return chain.isHurried || (asksLog && hurryAtMillis == Long.MAX_VALUE)
+            return (chain.isHurried && !chains.hasContested()) || (asksLog && hurryAtMillis == Long.MAX_VALUE)
                     ? Task.SLEEP
                     : SealQueue.PROBE_MILLIS / 2;
         }
@@ -300,10 +300,14 @@ public final class TableSealer implements AutoCloseable {
         }
         if (latest != placement) {
             takeTurn(latest);
+            noteGained(latest);
         }
+        chains.endContests(
+                root.boundary(),
+                partition -> latest.leader(partition).equals(services.node().nodeId()));
         if (latest != placement && hasLeaderMoved(latest)) {
             // Rows that have waited under the old leader must not wait a whole interval again.
-            allAwaited.set(true);
+            chains.hurryAfterMove();
             hurryAtMillis = Threads.nowMillis() + TAKEOVER_MILLIS;
         }
         int lost = 0;
@@ -363,6 +367,20 @@ public final class TableSealer implements AutoCloseable {
                     && (now.leader().equals(self)
                             || (old != null && old.leader().equals(self)));
         });
+    }
+
+    /** After a restart, the other leader may be this node's earlier run. */
+    private void noteGained(TablePlacement latest) {
+        String self = services.node().nodeId();
+        List<Assignment> before = placement == null ? List.of() : placement.assignments();
+        for (int partition = 0; partition < latest.assignments().size(); partition++) {
+            Assignment now = latest.assignments().get(partition);
+            boolean led =
+                    partition < before.size() && before.get(partition).leader().equals(self);
+            if (now.epoch() > 1 && now.leader().equals(self) && !led) {
+                chains.gained(partition, now.epoch());
+            }
+        }
     }
 
     private void takeTurn(TablePlacement latest) {

@@ -2,6 +2,7 @@ package io.tidewater.lake.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Position;
 import io.tidewater.lake.commit.CommitPlan;
 import io.tidewater.lake.commit.TableUpdate;
 import io.tidewater.lake.format.Root;
@@ -30,6 +31,28 @@ class SealChainsTest {
         assertThat(bulk.shouldTake(ROWS, 0)).isFalse();
         assertThat(partitionsOf(hurried)).containsExactly(1);
         assertThat(partitionsOf(bulk)).containsExactly(0, 2);
+    }
+
+    @Test
+    void aPartitionFromAnotherLeaderIsSealedApartUntilTheCatalogHasItsEpoch() {
+        chains.gained(1, 3);
+        chains.hurryAfterMove();
+        assertThat(hurried.shouldTake(ROWS, 0)).isTrue();
+        take(hurried, 0);
+        assertThat(take(bulk, 0)).extracting(TableUpdate.Span::partition).containsExactly(0, 2);
+
+        commit(List.of(new TableUpdate.Span(1, root.end(1), new LogMark(5, Position.of(2, 5)))));
+        chains.endContests(root.boundary(), _ -> true);
+
+        assertThat(hurried.isEmpty()).as("the old leader's seal has won").isTrue();
+        assertThat(bulk.isEmpty()).isFalse();
+        chains.review();
+        chains.taken(hurried, List.of(), 0, false, 1);
+        assertThat(partitionsOf(hurried)).containsExactly(1);
+
+        commit(List.of(new TableUpdate.Span(1, root.end(1), new LogMark(6, Position.of(3, 1)))));
+        chains.endContests(root.boundary(), _ -> true);
+        assertThat(partitionsOf(bulk)).containsExactly(0, 1, 2);
     }
 
     @Test
