@@ -32,7 +32,7 @@ A leader was killed after 40 s and came back after 90 s, and one was restarted a
 
 The first guess was that fixes 1 to 3 would do. Commits then ended, but took 45 to 80 s. With fix 4 they took about 30 s.
 
-The stall of 80 s on the narrow store did not show again on four nodes. There 0.6.0's worst partition waited about 55 s.
+The stall of 80 s on the narrow store did not show again on four nodes. There the worst partition waited about 55 s with 0.6.0, and about 60 s with all five fixes. Near the end 5.5M and 6.8M rows were durable.
 
 **What stays open.** The table keeps moving, but not every partition does. One that changes its leader again and again can wait for minutes, as one did in the last run.
 By reading, its new leader needs the store before it can seal, its upload is not overlapped, and it hears that its seal has lost only when a commit ends. That was not traced.

@@ -118,7 +118,14 @@ public final class DefinitionCopies {
     }
 
     /** Saves an object that may be named soon. One that comes after its time is left out, since a scrub may have passed. */
-    synchronized void keepAhead(StoredObject object, byte[] bytes) throws IOException {
+    void keepAhead(StoredObject object, byte[] bytes) throws IOException {
+        // Statements that come together do not wait for each other's syncs.
+        if (writeAhead(object, bytes)) {
+            sync(object);
+        }
+    }
+
+    private synchronized boolean writeAhead(StoredObject object, byte[] bytes) throws IOException {
         ClusterState now = state.get();
         boolean isOfEdit = now.tables().keySet().stream().anyMatch(id -> isOfEdits(fileOf(object), id));
         if (!kept.contains(object) && (isOfEdit || isOfLaterDefinition(fileOf(object), now))) {
@@ -133,7 +140,9 @@ public final class DefinitionCopies {
                 ahead.pollFirstEntry();
             }
             write(object, bytes);
+            return true;
         }
+        return false;
     }
 
     /** A part of this node's copy, unchecked. It is empty if there is none. */
@@ -321,6 +330,7 @@ public final class DefinitionCopies {
         if (!staysInCache() && !kept.contains(object) && named().contains(object)) {
             refused.add(object);
             write(object, bytes);
+            sync(object);
             refused.remove(object);
             kept.add(object);
         }
@@ -331,6 +341,9 @@ public final class DefinitionCopies {
         // A damaged copy may still be mapped, so it is not written over.
         Files.deleteIfExists(fileOf(object));
         Files.write(fileOf(object), bytes);
+    }
+
+    private void sync(StoredObject object) throws IOException {
         for (Path path : List.of(fileOf(object), folder)) {
             try (FileChannel file = FileChannel.open(path)) {
                 file.force(true);
