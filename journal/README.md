@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 code as it was then. [The manual](../README.md#manual) describes it now, and [Performance](../docs/performance.md) has the current figures.
 
 [bugs/](bugs) has one file for each bug that testers found in a release or in a fix: who found it, how it showed, its cause, the fix, what failed, its cost and its test.
-[cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.4.0 together, and [a second entry](cost-of-the-fixes-in-0.5.md) those of 0.5.0. [open-leads](open-leads.md) lists what is still to be tried, and [set-aside](set-aside.md) what was built and taken out again.
+[cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.4.0 together, and [a second entry](cost-of-the-fixes-in-0.5.md) those of 0.5.0. [A third](cost-of-the-fixes-after-0.6.md) has those of the bugs of 0.6.0. [open-leads](open-leads.md) lists what is still to be tried, and [set-aside](set-aside.md) what was built and taken out again.
 
 ## The write path and the log
 
@@ -34,6 +34,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [batch-seams](batch-seams.md) | A batch's identity is apart from its stored bytes, and only `core.batch` knows their layout |
 | [other-shapes](other-shapes.md) | Four workloads that differ from `halyard`, and how far they are from their limits |
 | [packed-batches](packed-batches.md) | The packed encoding of batches, who packs, and rounds by the cluster's rate |
+| [unpacking-budgets](unpacking-budgets.md) | All that unpacks batches, and the budget that counts each |
 | [burst-cpu](burst-cpu.md) | Where the burst's six cores go, and what did not help |
 | [disk-spells](disk-spells.md) | The stalls that came every 33 s, and the log's claim on its disk |
 | [linger-by-trial](linger-by-trial.md) | Gathering writes at middling rates, and how the log finds out whether writers wait |
@@ -102,6 +103,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [merges-for-lookups](merges-for-lookups.md) | Files are merged once lookups have paid for it |
 | [published](published.md) | Position deletes lie beside a version, and are made when a reader asks |
 | [edits](edits.md) | A simulated protocol for atomic changes of any size, and how reads learn of one |
+| [edit-receipts](edit-receipts.md) | The proof that a pending edit's record is its own, which also makes its status one lookup |
 | [incremental-readers](incremental-readers.md) | Why each Iceberg snapshot has a parent that cannot be read |
 | [clocks-and-outside-readers](clocks-and-outside-readers.md) | Leases and the tag `stable` go by a majority's clocks |
 | [sealing-once](sealing-once.md) | A file for each day, final files, and the writer for packed batches |
@@ -157,6 +159,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [checks-in-postgres-dialect](checks-in-postgres-dialect.md) | Failing where PostgreSQL fails, without breaking guarded SQL |
 | [rows-written-during-an-erase](rows-written-during-an-erase.md) | Rows that arrive while an ERASE runs |
 | [update](update.md) | UPDATE and REPLACE WHERE, and how added rows rank |
+| [one-judge-of-edits](one-judge-of-edits.md) | An edit carries what it read, and one function judges that at its commit |
 
 ## Views and search
 
@@ -174,6 +177,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [uncomputed-ranges](uncomputed-ranges.md) | A piece names the rows on which its view failed, and reads compute them |
 | [views-made-again-at-level-7](views-made-again-at-level-7.md) | The raise to level 7 rebuilds the views that may be wrong, in the same edit |
 | [layers](layers.md) | Making views and indexes from files by day, folding them, and patching them for an ERASE |
+| [footer-budgets](footer-budgets.md) | All that holds footers, filters and directories, and the budget that counts each |
 
 ## Large clusters
 

@@ -139,7 +139,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Controller | At level 6, a log that trails every saved placement is noticed only approximately. If a leap makes a ring anew, its nodes get replicas a moment before the record lists them. About 1,000 cold starts take positions past 2^53 | Reading |
 | Controller | RATIS-2902 looks unreachable, and was not reproduced. The reflection in `RaftMember.close` can go with a Ratis after 3.3.1 | Reading |
 | PostgreSQL | The checks of floats cost scans 10 to 35%, a guarded FILTER 80%, and a formula with a subquery 6.5 times its time | Seen |
-| SQL | The places where DuckDB makes text a DECIMAL unasked were found by trying 21 forms, so there may be another. The extra binding for them, and INT96's second decoding, were not timed. A computed JSONB column is JSON in DuckDB's CREATE TABLE AS | Reading |
+| SQL | The extra binding for text that becomes a DECIMAL, and INT96's second decoding, were not timed. A computed JSONB column is JSON in DuckDB's CREATE TABLE AS | Reading |
 | Keys | A revocation that a node of 0.5.0 serves leaves no mark, so a simultaneous `key confirm` can undo it | Reading |
 | Tokens | A cluster of 0.2.0 has no history until its first leader has read the record, and tokens that it gives before that are refused | Reading |
 | Retention | `since` expires without need if a floor and a finished ERASE both lie in its range and it passes only `without_erased` | Reading |
@@ -152,17 +152,39 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Part | Lead | From |
 |---|---|---|
 | Untried by a tester | The rule for reads; faults aimed at a big sort; a flood on the smaller least ring | |
-| Tests | `check` never raises the level, and has no CREATE TABLE AS. No test fails without the LIMIT that keeps a reader's conditions out of a view that it may read alone. `MovedSearchTest` passes without the change that it came with | Reading |
+| Tests | `check` never raises the level, and has no CREATE TABLE AS. `MovedSearchTest` passes without the change that it came with | Reading |
 | Tests | None covers leaving reads out of the ring's growth, a floor's wait for a pending edit, or real rows across position 2^32 | Reading |
 | Tests | `DividedMirrorsTest` once counted three scans where it allows two. Two likely causes are mended. `check` once stalled on a view, at a load over 110 | Seen once each |
 | Log | The disk takes 88 bytes a row of the burst: logs 53, the store 21 and caches 14. Batches under 32 rows stay raw | Counted |
 | Reads | Leaders give no credits for the general path. A mirror is made whole and then divided, without asking whether its reads pay for its keys. Three of the classes that admit reads remain | Seen |
 | Reads | As one flood began on 30 machines, writes and views stalled for up to 7 s | Seen once |
 | Cluster | Weight is rows, not bytes or batches. Only the Java client spreads a producer | Reading |
-| History | The resolver's steps never tell the days of late rows, so a burst in order of time waits like a scattered one. A deposed committer that was paused in a PUT could leave a directory with an erased key's hash until the next term or ERASE | Reading |
+| History | The resolver's steps never tell the days of late rows, so a burst in order of time waits like a scattered one | Reading |
 | PostgreSQL | `->>` takes 7 to 9 times as long as in DuckDB's dialect. A view's sum of floats is twice as slow for its checks | Seen |
 | History | `bench/history day 40` counts 12 GETs in all for one key's day, of which 3 are for data. The others were not identified. `ListedReads.lookedUp` forgets new entries once a few large ones fill it | Seen |
 | Tests | The division of a read's lookup of over 2M rows has none. No test has a slow node or an outage on the default ring of 7 to 11 nodes | Reading |
 | Clients | A producer could hold its new batches while its oldest is late. A flag in acknowledgments would allow [the variant](giving-up.md) that wrote over 110% of the peak | Reading |
 | Warm-up | On busy cores, its private node logs Netty's "Failed to register an accepted channel" as it stops | Seen |
 | Cluster | The largest lead: the ring grows every 20 s while it is saturated, though [growth is what saturates it](runs-release-clusters.md#12m-rows-a-second). A node without a role takes 7% of a core. A leader froze as a zone returned. 1,000 nodes need a run with larger generators | Seen |
+
+## From the fixes of feature level 8
+
+| Part | Lead | From |
+|---|---|---|
+| Edits | A small INSERT ... SELECT without a producer is a batch, and is not judged. So it can write a row again that a DELETE or an ERASE took while it ran | Reading |
+| Edits | Under a leader that still runs 0.6.0, a pending edit whose own record the log has forgotten is dropped, though its sequence is written | Reading |
+| Edits | A row that is streamed at the same version between a DELETE's last look and its commit is readable for a moment, and then hidden. An edit that copies a table's oldest rows, and takes longer than a step of retention, runs again until its timeout | Reading |
+| Edits | Each statement with a producer leaves a hidden producer for good. The steps of floating rows grow with edits times busy partitions. Neither was measured at scale. The status of a pending edit needs the store | Reading |
+| Rights | A view that fails by itself on a row that it leaves out tells a key on that view of the row. Names within such a view need no right, so one that is left free can come to mean another table | Reading |
+| ERASE | A PUT that a node has given up, and that the store applies after the scrub, is not covered. A dropped table's conditions of level 5 may outlast `erased` | Reading |
+| Names | After a swap, a bare replay from sequence 0 is not refused if the old table is purged or has had over 32 of its batches. A producer that resumes by `next_sequence` starts at 0 in the copy | Reading |
+| Exports | Someone who empties a failed export's marked folder and uses it again can still get its late file. An import does not know Iceberg's folders or Spark's `_spark_metadata`. No file that Spark or Hive wrote in the old calendar was tried | Reading |
+| Backups | A backup at a bucket's root deletes other objects under `tables/`. A token of a table that was made after the backup gets `INVALID_TOKEN` | Reading; seen |
+| SQL | What is computed from a constant or an uncorrelated subquery that is a key of ROLLUP is NULL in subtotals, and not in PostgreSQL. `'0.1' BETWEEN real AND numeric` differs too | Seen |
+| PostgreSQL | After a FETCH has failed in a conversion, a held cursor goes on without that batch | Reading |
+| Controller | `VoterGate` counts a voter as written off by a lagging log. A new term starts every probation again | Reading |
+| Threads | A JVM on four cores hung for good as a cluster started in it. All carriers of virtual threads were pinned in loading classes of the S3 client. Small nodes have fewer carriers still | Seen once |
+| Memory | On 384 MiB, a plain count can get `UNAVAILABLE` while wide sorts are being refused. Folds halve only down to one piece, and sorts to two files. Two readers parse one footer outside any budget | Seen; reading |
+| History | With 1,261 of 2,000 days in the future, only 501 of the past ones were sorted after seven minutes | Seen once |
+| Store | A new committer's fence starts with 500 ms of patience, however slow the store is. Uploads take turns on a store that refuses slowly | Reading |
+| Tests | `check` has not been taught the rules of the one judge of edits | |
