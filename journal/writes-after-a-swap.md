@@ -45,8 +45,8 @@ to a table is checked, and only if the name has a former holder, so other writes
 |---|---|---|
 | HTTP, `tidewater sql` | Sequence 0 with the same checksum, or a later sequence at all | `table_id` |
 | The sink | A bookmark of the topic, and the table had rows when the sink came to it | An offset that an operator sets |
-| `load` | The file's producer or markers, and the table has some of its rows. With all of them it is skipped | `--again` |
-| `load s3://` | The file | Other files, or another name |
+| `load` | The file's producer or markers, and the table had had rows when `load` came to it | `--allow-missing` or `--again` |
+| `load s3://` | The file, and the table's first rows were not imported | Other files, or another name |
 
 A table that was dropped under its name counts only if its successor got that by a rename. Otherwise every script that drops and creates its table would be refused.
 

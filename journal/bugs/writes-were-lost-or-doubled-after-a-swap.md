@@ -9,6 +9,7 @@ The sink would have written its whole topic into the copy, and `load` all its fi
 **Cause.** Nothing recorded that a name had belonged to another table.
 
 **Fix.** Definitions keep their former names, and each writer is refused where it could repeat what a former holder has. See [the design](../writes-after-a-swap.md#former-names).
+The first rule for `load` [broke nightly rebuilds](load-took-a-rebuilt-table-for-a-copy.md), and was replaced.
 
 **Cost.** A new component of the definition, at feature level 8. A producer's first request without an ID asks each former holder's leader, and fails if one does not answer.
 A job that renames its table away and then repeats the same bare request must pass `table_id`. After a swap, the sink waits for an operator.

@@ -390,3 +390,30 @@ def test_a_copy_that_has_taken_the_name_gets_no_file_twice(client, table, folder
     client.query(f"COPY {table} FROM '{folder.address}b*' (INCREMENTAL)")
 
     assert values(client, f"FROM {table} ORDER BY n") == [(1,), (2,)]
+
+
+def test_a_table_that_began_with_an_import_takes_the_files_of_its_names_former_holder(client, table, folder):
+    folder.put("a.parquet", {"n": [1]})
+    folder.put("b.parquet", {"n": [2]})
+    for night in range(2):
+        client.query(f"CREATE TABLE {table} (n BIGINT) WITH (partitions = 2)")
+        client.query(f"COPY {table} FROM '{folder.address}a*' (INCREMENTAL)")
+        client.query(f"COPY {table} FROM '{folder.address}' (INCREMENTAL)")
+        client.query(f"ALTER TABLE {table} RENAME TO {table}_{night}")
+
+    assert values(client, f"FROM {table}_1 ORDER BY n") == [(1,), (2,)]
+
+
+def test_a_table_that_a_producer_began_may_be_a_copy(client, table, folder):
+    folder.put("a.parquet", {"n": [1]})
+    folder.put("b.parquet", {"n": [2]})
+    client.query(f"CREATE TABLE {table} (n BIGINT) WITH (partitions = 1)")
+    client.query(f"COPY {table} FROM '{folder.address}a*' (INCREMENTAL)")
+    client.query(f"ALTER TABLE {table} RENAME TO {table}_old")
+    client.query(f"CREATE TABLE {table} (n BIGINT) WITH (partitions = 2)")
+    client.producer(table, "copier").write([{"n": 1}])
+
+    for _ in range(2):
+        with pytest.raises(TidewaterError, match="may be a copy"):
+            client.query(f"COPY {table} FROM '{folder.address}' (INCREMENTAL)")
+        client.query(f"COPY {table} FROM '{folder.address}b*' (INCREMENTAL)")

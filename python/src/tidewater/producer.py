@@ -125,7 +125,7 @@ class Producer:
         """
         if self._write:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
-        whole = to_sequence(rows, lambda name: name.lower() in _types_of(self._columns()), self._has_type)
+        whole = to_sequence(rows, lambda name: name.lower() in self._fetch_types(), self._has_type)
         before = self._bookmark
         write = self._begin(whole, level)
         left = self._bookmark.inherited
@@ -475,14 +475,17 @@ class Producer:
             return {}
         return table if table["table_id"] == self._table_id else {}
 
-    def _columns(self) -> Any:
-        return self._transport.call(self._path, self._timeout)["columns"]
+    def _fetch_types(self) -> dict[str, str]:
+        """Once the table has lost its name, they are the last that were seen."""
+        if table := self._describe():
+            self._types = _types_of(table["columns"])
+        return self._types
 
     def _has_type(self, name: str, types: tuple[str, ...]) -> bool:
         """A yes is checked afresh, since a stale one could put a string in a column of JSON."""
         folded = str(name).lower()
         if folded not in self._types or self._types[folded].startswith(types):
-            self._types = _types_of(self._columns())
+            self._fetch_types()
         return self._types.get(folded, "").startswith(types)
 
     def _status(self, sequence: int, level: Level = "replicated") -> Any:

@@ -24,6 +24,7 @@ import io.tidewater.server.api.OperatorEndpoints;
 import io.tidewater.server.api.SqlEndpoint;
 import io.tidewater.server.api.StageEndpoints;
 import io.tidewater.server.api.StatementTickets;
+import io.tidewater.server.api.UsageEndpoint;
 import io.tidewater.server.api.WriteEndpoints;
 import io.tidewater.server.auth.Authenticator;
 import io.tidewater.server.auth.KeyRing;
@@ -301,6 +302,7 @@ public final class Node implements AutoCloseable {
         dispatcher.checkSizes(ClientProtocol.WRITE, fairLogs::requireRoom);
         dispatcher.checkSizes(WriteGateway.FORWARD, fairLogs::requireRoom);
         new WriteEndpoints(services, routes);
+        new UsageEndpoint(services, routes);
         new SqlEndpoint(services, new StatementTickets(context, routes), routes);
         new StageEndpoints(services, routes);
         new IcebergEndpoints(services, lake, routes);

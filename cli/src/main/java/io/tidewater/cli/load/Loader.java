@@ -221,15 +221,17 @@ public final class Loader {
         try {
             finishThrough(other -> other.partition() == producer.partition());
             sender.skipWhatIsWritten();
-            Optional<Token> copied = producer.nextSequence() == 0
-                            && producer.id().equals(passed.identity().id())
-                    ? guard.findInCopy(checked, passed.identity(), table)
-                    : Optional.empty();
-            if (copied.isPresent()) {
+            Optional<String> leftOut =
+                    producer.nextSequence() == 0 && checked.findings().rowCount() > 0
+                            ? guard.findReasonToLeaveOut(checked.path(), passed.identity(), table)
+                            : Optional.empty();
+            if (leftOut.isPresent()) {
+                Sent sent = new Sent(
+                        FileSender.flush(checked.path(), table, producer),
+                        List.of(checked.path() + ": " + leftOut.get()));
+                sender.abandon();
                 producer.close();
                 RepeatGuard.mark(passed.identity(), table);
-                long rowCount = checked.findings().rowCount();
-                Sent sent = new Sent(copied.get(), summaryOf(checked.version(), rowCount, rowCount, notes));
                 return new Sending(passed.identity(), producer.partition(), CompletableFuture.completedFuture(sent));
             }
             Optional<RepeatGuard.Loss> loss = guard.findLoss(checked, sender.earlier(), table);

@@ -7,7 +7,6 @@ import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -41,10 +39,7 @@ public final class RepeatGuard {
                 "Nothing of it was added. Leave it out, or pass --again to add it once more"),
         NAMESAKE(
                 "another file of this name was loaded before",
-                "Nothing was added. Put the new rows in a file of their own, or delete the earlier ones, or pass --again to add the whole file"),
-        FORMER_HOLDER(
-                "a file of this name or content was loaded into the table that had this one's name before",
-                "Nothing was added. Leave it out, or pass --again to add the whole file");
+                "Nothing was added. Put the new rows in a file of their own, or delete the earlier ones, or pass --again to add the whole file");
 
         private final String description;
         private final String advice;
@@ -55,8 +50,8 @@ public final class RepeatGuard {
         }
     }
 
-    /** Opened if the table had no rows when a load that leaves markers first met it. */
-    private static final String ALL_FILES_MARKED = "load-marks-all";
+    /** Opened if the table had never had a row when a load first met it. It is then no copy, and all its files have markers. */
+    private static final String BEGAN_EMPTY = "load-marks-all";
 
     /** For lookups that only spare a longer way to the same answer. */
     private static final Duration SHORTCUT_TIME = Duration.ofSeconds(5);
@@ -65,9 +60,6 @@ public final class RepeatGuard {
     private static final int FEW_ROWS = 100;
 
     private static final int ROWS_AFTER_REMOVALS = 1_000;
-
-    /** Without the read right there is no shortcut, and the longer way takes two calls for each line. */
-    private static final int MAX_ROWS_UNSEEN = 10_000;
 
     private final TidewaterClient client;
     private final Api api;
@@ -78,11 +70,10 @@ public final class RepeatGuard {
     /** The last turn of each name that only this run has used. Files that are given together are not versions of one. */
     private final Map<String, Integer> newNames = new ConcurrentHashMap<>();
 
-    private final AtomicBoolean hasMetTable = new AtomicBoolean();
-
     // Guarded by this.
     private @Nullable RowSearch search;
     private @Nullable JsonNode described;
+    private @Nullable Boolean beganEmpty;
 
     /**
      * @param loadsAgain whether a file that would stop the load is written whole
@@ -114,13 +105,6 @@ public final class RepeatGuard {
             Table table,
             Consumer<String> progress)
             throws IOException {
-        // A table with a primary key takes other files of a name or content.
-        List<String> ids = isKeyed(table)
-                ? List.of(identity.id())
-                : List.of(identity.id(), identity.nameMarker(), identity.contentMarker());
-        if (!loadsAgain && writtenRows == 0 && isKnownToFormerHolder(ids, table)) {
-            requireAbsent(file, 0, Earlier.FORMER_HOLDER, table);
-        }
         if (writtenRows == file.findings().rowCount() || isKeyed(table)) {
             mark(identity, table);
             return List.of();
@@ -192,52 +176,82 @@ public final class RepeatGuard {
         throw new IOException("%s: %s, and %s. %s".formatted(file.path(), earlier.description, found, earlier.advice));
     }
 
-    /** A token for the file's rows, if it went into a former holder of the table's name and the table has them all. */
-    Optional<Token> findInCopy(ValidatedFile file, FileIdentity identity, Table table) throws IOException {
-        if (!isKnownToFormerHolder(List.of(identity.id()), table)) {
+    /**
+     * For a file of which the table has no batch. A copy can have changed the rows of its original, and other files can have equal
+     * ones, so no lookup tells whether a copy has the file. It fails unless the user has decided.
+     *
+     * @return the note for the file's summary, if it is to be left out
+     */
+    Optional<String> findReasonToLeaveOut(Path file, FileIdentity identity, Table table) throws IOException {
+        if (beganEmpty(table) || loadsAgain) {
             return Optional.empty();
         }
-        long all = file.findings().rowCount();
-        try {
-            RowSearch in = searchOf(table);
-            return count(file, 0, all, table, rows -> in.countKept(rows, Optional.empty())) == all
-                    ? Optional.of(in.presentCut())
-                    : Optional.empty();
-        } catch (TidewaterException e) {
-            throw new IOException(
-                    "%s: %s, and its rows cannot be looked up (%s). Nothing was added"
-                            .formatted(file.path(), Earlier.FORMER_HOLDER.description, e.getMessage()),
-                    e);
+        // The decision outlasts the former holder.
+        String leftOut = identity.id() + "-left-out";
+        String note = "it is left out, since it was loaded into the table that had this one's name before";
+        if (wasOpened(leftOut, table)) {
+            return Optional.of(note);
         }
-    }
-
-    private boolean isKnownToFormerHolder(List<String> producerIds, Table table) throws IOException {
-        if (!described(table).path("has_former_holder").asBoolean()) {
-            return false;
+        if (isKnownToFormerHolder(identity.id(), table)) {
+            if (!allowsMissing) {
+                throw new IOException(
+                        file
+                                + ": it was loaded into the table that had this one's name before, and this one may be a copy. Nothing of it was added. Pass --allow-missing to leave such files out from now on, or --again to add them");
+            }
+            Deadline.awaitWithoutLimit(table.openFirst(leftOut));
+            return Optional.of(note);
         }
-        for (String id : producerIds) {
-            if (api.get(Api.tablePath(table.name()) + "?producer=" + id)
-                    .path("former_holder_knows_producer")
-                    .asBoolean()) {
-                return true;
+        // A table with a primary key takes other files of a name or content.
+        for (String marker :
+                isKeyed(table) ? List.<String>of() : List.of(identity.nameMarker(), identity.contentMarker())) {
+            if (isKnownToFormerHolder(marker, table) && !wasOpened(marker, table)) {
+                throw new IOException(
+                        file
+                                + ": another file of this name or content was loaded into the table that had this one's name before, and this one may be a copy. Nothing of it was added. Put the new rows in a file of another name, or pass --again to add the whole file");
             }
         }
-        return false;
+        return Optional.empty();
+    }
+
+    private boolean isKnownToFormerHolder(String producerId, Table table) throws IOException {
+        return described(table).path("has_former_holder").asBoolean()
+                && api.get(Api.tablePath(table.name()) + "?producer=" + producerId)
+                        .path("former_holder_knows_producer")
+                        .asBoolean();
+    }
+
+    /** The marker is read last, since another load opens it before it writes the first rows. */
+    private synchronized boolean beganEmpty(Table table) {
+        if (beganEmpty == null) {
+            if (!wasOpened(BEGAN_EMPTY, table) && hasHadNoRow(table)) {
+                Deadline.awaitWithoutLimit(table.openFirst(BEGAN_EMPTY));
+            }
+            beganEmpty = wasOpened(BEGAN_EMPTY, table);
+        }
+        return beganEmpty;
+    }
+
+    private boolean hasHadNoRow(Table table) {
+        try {
+            JsonNode now = api.get(Api.tablePath(table.name()) + "/usage");
+            return now.path("table_id").asText().equals(Long.toString(table.id()))
+                    && !now.path("has_had_rows").asBoolean(true);
+        } catch (IOException | TidewaterException _) {
+            // A node of 0.6.0 does not know the question. Without an answer the load only checks more.
+            return false;
+        }
     }
 
     /** Whether a release that left no markers loaded the file's beginning, and the table may still have that. */
     private boolean hasGrownUnmarked(ValidatedFile file, FileIdentity identity, Table table) throws IOException {
-        if (RecordReader.isParquet(file.path()) || wasOpened(ALL_FILES_MARKED, table)) {
+        if (RecordReader.isParquet(file.path()) || beganEmpty(table)) {
             return false;
         }
         try {
             RowSearch in = searchOf(table);
             if (!in.facts().isReadable()) {
-                return file.findings().rowCount() <= MAX_ROWS_UNSEEN && Beginnings.wasAnyLoaded(identity, table);
-            }
-            if (!hasMetTable.getAndSet(true) && in.isEmpty(SHORTCUT_TIME)) {
-                Deadline.awaitWithoutLimit(table.openFirst(ALL_FILES_MARKED));
-                return false;
+                // There is no shortcut, and the longer way takes two calls for each line.
+                return file.findings().rowCount() <= FEW_ROWS && Beginnings.wasAnyLoaded(identity, table);
             }
             // Unless rows were removed, an earlier load has left the first one.
             long tried = in.facts().mayHaveRemoved() ? ROWS_AFTER_REMOVALS : 1;

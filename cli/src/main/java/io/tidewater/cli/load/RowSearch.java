@@ -5,10 +5,8 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.client.Query;
-import io.tidewater.client.QueryResult;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
-import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.IsoTime;
@@ -67,19 +65,6 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
         String isLater = "t._partition " + (partition == table.partitionCount() - 1 ? ">= " : "= ") + partition;
         return count(lookup.where("%s AND (%s OR (%s AND (%s OR (%s))))"
                 .formatted(lookup.sameKey(), version(">"), version("="), isLater, lookup.sameValues(written))));
-    }
-
-    boolean isEmpty(Duration timeout) {
-        return count(Query.of("SELECT count(*) FROM (SELECT 1 FROM %s LIMIT 1)"
-                                .formatted(Identifiers.quote(table.name())))
-                        .timeout(timeout))
-                == 0;
-    }
-
-    Token presentCut() {
-        try (QueryResult any = client.query("SELECT 1 FROM %s LIMIT 1".formatted(Identifiers.quote(table.name())))) {
-            return any.cut();
-        }
     }
 
     private String version(String comparison) {

@@ -198,19 +198,72 @@ class RepeatedLoadTest {
         cluster.sql("DROP TABLE swapped");
         cluster.sql("ALTER TABLE swapped_new RENAME TO swapped");
 
-        assertThat(cluster.command("load", "swapped", file.toString(), "--again", "--level", "durable")
-                        .out())
-                .contains("an earlier run had loaded 1", "All rows are durable");
+        // No lookup would find the file's row now.
+        cluster.sql("INSERT INTO swapped REPLACE WHERE id IN (1, 10) SELECT 10");
+
+        assertThat(cluster.command("load", "swapped", file.toString()).err()).contains("may be a copy");
         assertThat(cluster.command(
                                 "load",
                                 "swapped",
                                 write("swapped.csv", "id\n1\n5\n").toString())
                         .err())
-                .contains("had this one's name before");
+                .contains("may be a copy");
+        write("swapped.csv", "id\n1\n");
+        assertThat(cluster.command("load", "swapped", file.toString(), "--allow-missing", "--level", "durable")
+                        .out())
+                .contains("it is left out", "All rows are durable");
         assertThat(cluster.command(statement).err()).contains("may be a retry");
+        load("swapped", file);
         load("swapped", write("swapped.csv", "id\n3\n"), write("other.csv", "id\n1\n4\n"));
 
-        assertThat(rowsOf("FROM swapped ORDER BY 1")).isEqualTo("[[1],[1],[2],[3],[4]]");
+        assertThat(rowsOf("FROM swapped ORDER BY 1")).isEqualTo("[[1],[2],[3],[4],[10]]");
+    }
+
+    @Test
+    void aFileStaysLeftOutOnceTheFormerHolderIsPurgedUntilItIsAskedFor() throws IOException {
+        cluster.sql("CREATE TABLE purged (id BIGINT) WITH (partitions = 1)");
+        Path file = write("purged.csv", "id\n1\n");
+        load("purged", file);
+        cluster.sql("ALTER TABLE purged RENAME TO purged_old");
+        cluster.sql("CREATE TABLE purged WITH (partitions = 1) AS SELECT * FROM purged_old");
+        cluster.command("load", "purged", file.toString(), "--allow-missing");
+        cluster.sql("DROP TABLE purged_old PURGE");
+
+        load("purged", file);
+        assertThat(rowsOf("FROM purged")).isEqualTo("[[1]]");
+        cluster.command("load", "purged", file.toString(), "--again");
+        assertThat(rowsOf("FROM purged")).isEqualTo("[[1],[1]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void aTableThatBeganEmptyTakesAllFilesOfItsNamesFormerHolder(String key) throws IOException {
+        String name = "nightly_" + key.length();
+        Path base = write("base.csv", "id,rate\n1,10\n2,10\n");
+        Path more = write("more.csv", key.isEmpty() ? "id,rate\n1,10\n" : "id,rate\n1,99\n");
+        for (int night = 0; night < 2; night++) {
+            cluster.sql("CREATE TABLE %s (id BIGINT %s, rate BIGINT) WITH (partitions = 1)".formatted(name, key));
+            load(name, base, more);
+            cluster.sql("ALTER TABLE %s RENAME TO %s_%s".formatted(name, name, night));
+        }
+
+        assertThat(rowsOf("FROM %s_1 ORDER BY 1".formatted(name)))
+                .isEqualTo(key.isEmpty() ? "[[1,10],[1,10],[2,10]]" : "[[1,99],[2,10]]");
+    }
+
+    @Test
+    void expectedFailureRowsThatAreCopiedInAfterTheFirstLoadAreNotKnown() throws IOException {
+        cluster.sql("CREATE TABLE late (id BIGINT) WITH (partitions = 1)");
+        Path file = write("late.csv", "id\n1\n");
+        load("late", file);
+        cluster.sql("ALTER TABLE late RENAME TO late_old");
+        cluster.sql("CREATE TABLE late (id BIGINT) WITH (partitions = 1)");
+        load("late", write("new.csv", "id\n2\n"));
+        cluster.sql("INSERT INTO late SELECT * FROM late_old");
+
+        load("late", file);
+
+        assertThat(rowsOf("FROM late ORDER BY 1")).isEqualTo("[[1],[1],[2]]");
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.tidewater.spi.sql.Access;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a query's tokens into the cut that it reads. */
@@ -59,6 +60,15 @@ public interface Cuts {
                                         "Neither the replicas of partition %s nor the store can tell now which rows it has had"
                                                 .formatted(start.partition()))))
                         .toList());
+    }
+
+    /** Whether a log or an edit has ever brought the table a row. It reads none. */
+    default CompletableFuture<Boolean> hasHadRows(long tableId, Deadline deadline) {
+        return choose(tableId, List.of(), List.of(), false, deadline)
+                .thenCompose(chosen -> forClient(Token.of(List.of(chosen.cut()))))
+                .thenApply(token -> token.withoutStarts(token.lastRows()).cuts().stream()
+                        .flatMapToLong(cut -> LongStream.of(cut.positions()))
+                        .anyMatch(position -> position != 0));
     }
 
     /**

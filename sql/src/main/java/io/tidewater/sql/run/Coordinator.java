@@ -115,7 +115,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
         showCreate = new ShowCreate(names, parser, views, selects);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, engine, node.settings());
         largeInserts = new LargeInserts(inserts, ddl);
-        copies = new Copies(bulk, () -> Objects.requireNonNull(readers.splits()).nodes(), ddl.edits(), selects);
+        copies = new Copies(
+                bulk, () -> Objects.requireNonNull(readers.splits()).nodes(), readers.cuts(), ddl.edits(), selects);
         rewrites = new Rewrites(parser, names, selects, inserts, ddl, readers, engine, node.memory());
         holding = new TransactionEdits.Services(
                 this::asQuery, this::parse, names, inserts, rewrites, ddl.edits(), ddl.deletes(), readers, engine);

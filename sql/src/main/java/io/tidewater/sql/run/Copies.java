@@ -13,6 +13,8 @@ import io.tidewater.scan.split.SpreadRows;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.AuditLog;
 import io.tidewater.spi.sql.SqlResult;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.Edit;
 import io.tidewater.spi.table.EditLog;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.bulk.BulkServices;
@@ -54,12 +56,14 @@ final class Copies implements AutoCloseable {
     private final BulkServices services;
     private final Imports imports;
     private final Supplier<List<String>> nodes;
+    private final Supplier<Cuts> cuts;
     private final Edits edits;
     private final Selects selects;
 
-    Copies(BulkServices services, Supplier<List<String>> nodes, Edits edits, Selects selects) {
+    Copies(BulkServices services, Supplier<List<String>> nodes, Supplier<Cuts> cuts, Edits edits, Selects selects) {
         this.services = services;
         this.nodes = nodes;
+        this.cuts = cuts;
         this.edits = edits;
         this.selects = selects;
         imports = new Imports(services);
@@ -156,13 +160,29 @@ final class Copies implements AutoCloseable {
     /** Returns the table's ID. */
     private long survey(ParsedCommand.CopyFrom command, Import files, RunningQuery query) {
         TableDefinition table = edits.tableNamed(command.table(), Access.Right.WRITE, query);
-        for (TableDefinition former : edits.formerHoldersOf(table)) {
-            if (former.isEdited()) {
-                files.avoidThoseOf(logOf(former, query), query.deadline());
-            }
+        List<TableDefinition> formers = edits.formerHoldersOf(table).stream()
+                .filter(TableDefinition::isEdited)
+                .toList();
+        if (!formers.isEmpty() && mayBeCopy(table, query)) {
+            formers.forEach(former -> files.avoidThoseOf(logOf(former, query), query.deadline()));
         }
         files.survey(logOf(table, query), () -> check(query), query.deadline());
         return table.id();
+    }
+
+    /** Whether its first rows came from anything but an import. The log is read last, since an import may bring them meanwhile. */
+    private boolean mayBeCopy(TableDefinition table, RunningQuery query) {
+        if (!query.await(cuts.get().hasHadRows(table.id(), query.deadline()))) {
+            return false;
+        }
+        EditLog log = logOf(table, query);
+        EditLog.Pages pages = services.catalog().edits().pages(query.deadline());
+        int withoutRows = log.countWhile(edit -> edit.added().through() == 0, log.count(), pages);
+        if (withoutRows == log.count()) {
+            return true;
+        }
+        Edit first = log.get(withoutRows + 1, pages);
+        return first.imported() == null || first.basis().stream().anyMatch(position -> position != 0);
     }
 
     private EditLog logOf(TableDefinition table, RunningQuery query) {
