@@ -47,7 +47,7 @@ import org.junit.jupiter.api.Test;
 /** Runs the production code of an edit's steps in seeded orders, without turns. {@code -Dedits.seeds=N} runs more. */
 class EditCommitterTest {
     private static final long TABLE = 1;
-    private static final int ROUNDS = 5;
+    private static final int ROUNDS = 12;
     private static final Background BACKGROUND = new Background();
     private static final TableDefinition DEFINITION = TableDefinition.builder(
                     TABLE, "t", 1, new Schema(1, List.of(new Column(3, "id", ColumnType.BIGINT, true)), 3))
