@@ -1,5 +1,7 @@
 # A CREATE TABLE AS could not be settled
 
+**The status call's part of this fix [was undone](status-denied-writes-to-a-missing-table.md), so that bug is open again.** The refusal of a retry after a rename stays. This entry tells of the fix as it was first made.
+
 **Found by** a review of the design (a model). It was a known issue. The retry after a rename was a tester's lead.
 
 **How it showed.** A status call got `NOT_FOUND` until the table existed, so it could not fence the statement. A retry after the table had been renamed made a second one.

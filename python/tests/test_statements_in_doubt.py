@@ -52,23 +52,3 @@ def test_a_statement_in_doubt_is_refused_once_its_name_means_another_table(clien
     assert client.status(table, "p", 0)["state"] == "written"
     client.query(fill, producer="p", sequence=0)
     assert client.query(f"FROM {table}").to_dicts() == [{"n": 1}]
-
-
-def test_a_create_table_as_in_doubt_is_settled_though_it_has_no_table(client: Client, table, monkeypatch):
-    create = f"CREATE TABLE {table} AS SELECT 1 AS n"
-    send = client._transport.send
-
-    def lose(path, seconds, body, **sending):
-        if b"SHOW TARGET" in body:
-            return send(path, seconds, body, **sending)
-        monkeypatch.undo()
-        raise TidewaterError("INTERNAL", "Lost", outcome="unknown")
-
-    monkeypatch.setattr(client._transport, "send", lose)
-    with pytest.raises(TidewaterError, match="Lost"):
-        client.query(create, producer="p", sequence=0)
-
-    status = client.status(table, "p", 0)
-
-    assert status["state"] == "not_written"
-    client.query(create, producer="p", sequence=0, generation=status["generation"])

@@ -232,15 +232,14 @@ class Client:
         named = {key[3]: first_id for key, (name, first_id) in in_doubt.items() if name.lower() == table.lower()}
         table_id = table_id or named.get(generation)
         path, seconds = _path(table), timeout or self._timeout
-        # A CREATE TABLE AS has the ID 0, and perhaps no table.
-        if any(first_id for _, first_id in in_doubt.values()) and not table_id:
+        if in_doubt and not table_id:
             table_id = int(self._transport.call(path, seconds)["table_id"])
         if table_id:
             body["table_id"] = str(table_id)
 
         def forget() -> None:
             for key, (_, first_id) in in_doubt.items():
-                if first_id == (table_id or 0) and key[3] <= generation:
+                if first_id == table_id and key[3] <= generation:
                     self._unsettled.pop(key, None)
 
         try:

@@ -4,14 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Token;
-import io.tidewater.spi.log.PartitionLogs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,25 +23,9 @@ class EditStatusTest {
 
     private static InProcessCluster cluster;
 
-    /** Runs once, before a statement's sequence is taken. */
-    private static volatile @Nullable Runnable beforeTaking;
-
     @BeforeAll
     static void start() throws IOException {
-        cluster = new InProcessCluster(directory, Map.of(), new Interposer() {
-            @Override
-            public PartitionLogs logsForStages(PartitionLogs real) {
-                return StandIn.overridden(PartitionLogs.class, real, Map.of("takeSequence", (arguments, call) -> {
-                    Runnable first = (boolean) arguments[3] ? null : beforeTaking;
-                    if (first == null) {
-                        return call.get();
-                    }
-                    beforeTaking = null;
-                    return CompletableFuture.runAsync(first, Thread::startVirtualThread)
-                            .thenCompose(_ -> (CompletableFuture<?>) call.get());
-                }));
-            }
-        });
+        cluster = new InProcessCluster(directory, Map.of());
     }
 
     @AfterEach
@@ -73,30 +53,36 @@ class EditStatusTest {
                 0, "/v1/sql", Map.of("sql", sql, "producer", producer, "sequence", 0, "generation", generation));
     }
 
-    @Test
-    void aCreateTableAsThatHasNotBegunIsFenced() {
-        JsonNode status = status(1, "late", "job");
-        assertThat(status.get("state").asText()).isEqualTo("not_written");
-
-        create("CREATE TABLE late AS FROM range(3)", "job", 0).error(409, "FENCED");
-
-        create(
-                        "CREATE TABLE late AS FROM range(3)",
-                        "job",
-                        status.get("generation").asInt())
-                .ok();
-        assertThat(status(2, "late", "job").get("state").asText()).isEqualTo("written");
+    private static InProcessCluster.Answer askForFirst(String table) {
+        return cluster.post(1, "/v1/tables/" + table + "/status", Map.of("producer", "job", "sequence", 0));
     }
 
     @Test
-    void aCreateTableAsThatIsFillingItsTableIsFenced() {
-        AtomicReference<JsonNode> status = new AtomicReference<>();
-        beforeTaking = () -> status.set(status(1, "filling", "job"));
+    void aStatusForANameThatNoTableHasSettlesNothing() {
+        cluster.createTable(0, "away (n BIGINT) WITH (partitions = 1)");
+        cluster.sql(1, "ALTER TABLE away RENAME TO away_old");
+        askForFirst("away").error(404, "NOT_FOUND");
 
-        create("CREATE TABLE filling AS FROM range(3)", "job", 0).error(409, "FENCED");
+        once("CREATE TABLE public.purged AS FROM range(3)", "job");
+        askForFirst("public.purged").error(404, "NOT_FOUND");
+        cluster.sql(1, "DROP TABLE purged PURGE");
+        askForFirst("purged").error(404, "NOT_FOUND");
+    }
 
-        assertThat(status.get().get("state").asText()).isEqualTo("not_written");
-        cluster.post(2, "/v1/sql", Map.of("sql", "FROM filling")).error(404, "NOT_FOUND");
+    /** No log can fence it yet. Once one can, the status is {@code not_written} and the statement gets FENCED. */
+    @Test
+    void expectedFailureAStatusSettlesACreateTableAsThatHasNotBegun() {
+        askForFirst("late").error(404, "NOT_FOUND");
+        create("CREATE TABLE late AS FROM range(3)", "job", 0).ok();
+    }
+
+    /** The call fences only the table that has the name. The statement should get FENCED. */
+    @Test
+    void expectedFailureAStatusForAnOlderTableFencesACreateTableAs() {
+        cluster.createTable(0, "older (n BIGINT) WITH (partitions = 1)");
+        assertThat(status(1, "older", "job").get("state").asText()).isEqualTo("not_written");
+        cluster.sql(0, "DROP TABLE older");
+        create("CREATE TABLE older AS FROM range(3)", "job", 0).ok();
     }
 
     @Test

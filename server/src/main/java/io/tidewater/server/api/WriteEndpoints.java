@@ -35,7 +35,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 
 /** Writes, status calls, and what a writer needs to know of a table. */
 public final class WriteEndpoints {
@@ -222,7 +221,26 @@ public final class WriteEndpoints {
                 exchange, "producer", "sequence", "generation", "holder", "incarnation", "level", "table_id");
         Deadline deadline = arguments.deadline();
         requireTime(exchange, deadline);
-        WriteStatus status = settle(names.getFirst(), arguments, exchange.access(), deadline);
+        TableDefinition table = services.tables()
+                .byNameOrId(names.getFirst(), arguments.tableId(), deadline)
+                .join()
+                .definition();
+        WriteStatus status = services.writes()
+                .status(
+                        table,
+                        new StatusRequest(
+                                table.id(),
+                                arguments.text("producer"),
+                                arguments.number("sequence", Long.MAX_VALUE),
+                                arguments.has("generation")
+                                        ? (int) arguments.number("generation", Integer.MAX_VALUE - 1)
+                                        : null,
+                                arguments.has("holder") ? (int) arguments.number("holder", Integer.MAX_VALUE) : 0,
+                                incarnationOf(arguments),
+                                arguments.has("level") ? arguments.level() : null,
+                                deadline.remainingMillis()),
+                        exchange.access())
+                .join();
         ObjectNode body = Json.object().put("state", status.written() ? "written" : "not_written");
         if (status.level() != null && status.token() != null) {
             body.put("level", status.level().label())
@@ -238,33 +256,6 @@ public final class WriteEndpoints {
             body.put("bookmark", status.bookmark());
         }
         Json.send(exchange, 200, body);
-    }
-
-    private WriteStatus settle(String name, RequestArguments arguments, Access access, Deadline deadline) {
-        LongFunction<StatusRequest> requestFor = tableId -> new StatusRequest(
-                tableId,
-                arguments.text("producer"),
-                arguments.number("sequence", Long.MAX_VALUE),
-                arguments.has("generation") ? (int) arguments.number("generation", Integer.MAX_VALUE - 1) : null,
-                arguments.has("holder") ? (int) arguments.number("holder", Integer.MAX_VALUE) : 0,
-                incarnationOf(arguments),
-                arguments.has("level") ? arguments.level() : null,
-                deadline.remainingMillis());
-        TableDefinition table;
-        try {
-            table = Deadline.awaitWithoutLimit(services.tables().byNameOrId(name, arguments.tableId(), deadline))
-                    .definition();
-        } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.NOT_FOUND || arguments.tableId() != null) {
-                throw e;
-            }
-            return new CreationStatus(services, name, requestFor, access, deadline)
-                    .settle()
-                    .orElseThrow(() -> e);
-        }
-        return services.writes()
-                .status(table, requestFor.apply(table.id()), access)
-                .join();
     }
 
     private void recall(Exchange exchange, List<String> names) throws IOException {

@@ -33,8 +33,6 @@ record CreationAttempt(Cluster cluster, EditStore store, String name, RunningQue
         }
         var own = new Creation.Attempt(
                 staging.id(),
-                staging.revision(),
-                origin.generation(),
                 query.request().checksumWithCuts());
         judge(origin, stored -> {
             // It is read after the entries, whose tables were made before them.
@@ -46,16 +44,6 @@ record CreationAttempt(Cluster cluster, EditStore store, String name, RunningQue
     private void judge(ProducerSequence origin, UnaryOperator<Creation> change) {
         String producer = ProducerNames.of(query.access().principal(), origin.producer());
         Creation creation = store.changeCreation(name, producer, change, query.deadline());
-        if (origin.generation() < creation.generation()) {
-            throw Problem.of(
-                            ErrorCode.FENCED,
-                            "The statement has generation %s, but a status call has raised that to %s"
-                                    .formatted(origin.generation(), creation.generation()))
-                    .withGeneration(creation.generation())
-                    .withNextSequence(0)
-                    .withOutcome(Outcome.NOT_WRITTEN)
-                    .toException();
-        }
         for (Creation.Attempt earlier : creation.attempts()) {
             if (earlier.checksum() == query.request().checksumWithCuts() && isRenamed(earlier.tableId())) {
                 throw Problem.of(
