@@ -10,6 +10,7 @@ import io.tidewater.server.EditOrders.Change;
 import io.tidewater.server.EditOrders.Keys;
 import io.tidewater.server.EditOrders.Kind;
 import io.tidewater.server.EditOrders.Made;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.EditStore;
 import io.tidewater.spi.log.PartitionLogs;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,9 @@ class SerialEditsTest {
     private static final Map<Long, long[]> REPLICATED = new ConcurrentHashMap<>();
 
     private static final AtomicInteger PRODUCERS = new AtomicInteger();
+    /** Rises at least once for each query that runs a transaction's conditions again. */
+    private static final AtomicInteger RERUNS = new AtomicInteger();
+
     private static final AtomicInteger NOTES = new AtomicInteger();
 
     @TempDir
@@ -107,20 +112,32 @@ class SerialEditsTest {
                     }
 
                     @Override
+                    public Cluster clusterForEdits(Cluster real) {
+                        return StandIn.overridden(Cluster.class, real, Map.of("state", (_, call) -> {
+                            if (isWithin(frame -> frame.getClassName().endsWith(".HeldCondition"))) {
+                                RERUNS.incrementAndGet();
+                            }
+                            return call.get();
+                        }));
+                    }
+
+                    @Override
                     public Catalog catalogForQueries(Catalog real) {
                         return StandIn.overridden(
                                 Catalog.class,
                                 real,
                                 Map.of("edits", (_, _) -> withoutTurns(real.edits()), "isStoreDown", (_, call) -> {
-                                    if (StackWalker.getInstance()
-                                            .walk(frames -> frames.anyMatch(frame ->
-                                                    frame.getMethodName().equals("awaitDurable")))) {
+                                    if (isWithin(frame -> frame.getMethodName().equals("awaitDurable"))) {
                                         reach(Stop.BEFORE_ITS_COMMIT);
                                     }
                                     return call.get();
                                 }));
                     }
                 });
+    }
+
+    private static boolean isWithin(Predicate<StackWalker.StackFrame> caller) {
+        return StackWalker.getInstance().walk(frames -> frames.anyMatch(caller));
     }
 
     @AfterAll
@@ -472,6 +489,61 @@ class SerialEditsTest {
                     } else {
                         connection.commit();
                     }
+                }
+            }
+        }
+    }
+
+    @Test
+    void aCommitJudgesABatchsConditionsTogether() throws SQLException {
+        create("batched", Keys.KEY);
+        cluster.sql(0, "CREATE TABLE factor AS SELECT 1 AS n");
+        String insert = "INSERT INTO batched SELECT 1, range, DATE '" + today + "', %s, 0, 0, 1 FROM range(%s, %s)";
+        int id = 100;
+        for (String sql : List.of(
+                "UPDATE batched SET a = ? WHERE abs(grp) = ?",
+                "UPDATE batched SET a = ? FROM factor WHERE abs(grp) * n = ?",
+                "DELETE FROM batched b WHERE abs(b.grp) * ? = ?")) {
+            cluster.sql(1, "DELETE FROM batched WHERE id >= 100");
+            send(1, once(insert.formatted("range", 0, 40))).ok();
+            for (int grp : List.of(33, 77)) {
+                try (Connection connection = begin();
+                        PreparedStatement statement = connection.prepareStatement(sql)) {
+                    for (int each = 0; each < 40; each++) {
+                        statement.setInt(1, 1);
+                        statement.setInt(2, each);
+                        statement.addBatch();
+                    }
+                    statement.executeBatch();
+                    send(1, once(insert.formatted(grp, id, ++id))).ok();
+                    RERUNS.set(0);
+                    if (grp == 33) {
+                        assertState("40001", connection::commit);
+                    } else {
+                        connection.commit();
+                        assertThat(RERUNS.get()).as(sql).isBetween(1, 39);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPlainViewCountsAsTheTablesThatItReads() throws SQLException {
+        createWithRows("viewed", Keys.KEY);
+        cluster.sql(0, "CREATE TABLE chosen AS SELECT 1 AS id");
+        cluster.sql(0, "CREATE VIEW of_chosen AS SELECT id FROM chosen");
+        cluster.sql(0, "CREATE VIEW of_viewed AS SELECT min(id) + 1 AS id FROM viewed");
+        cluster.sql(0, "CREATE VIEW of_view AS SELECT id FROM of_viewed");
+        for (String view : List.of("of_chosen", "of_view")) {
+            try (Connection connection = begin();
+                    Statement statement = connection.createStatement()) {
+                statement.executeUpdate("UPDATE viewed SET a = 5 WHERE abs(id) IN (SELECT id FROM %s)".formatted(view));
+                cluster.sql(1, "UPDATE viewed SET a = 6 WHERE id = 2");
+                if (view.equals("of_chosen")) {
+                    connection.commit();
+                } else {
+                    assertState("40001", connection::commit);
                 }
             }
         }

@@ -25,7 +25,8 @@ public record Creation(List<Attempt> attempts) {
     public Creation with(Attempt attempt, LongPredicate isGone) {
         return attempts.contains(attempt)
                 ? this
-                : new Creation(Stream.concat(attempts.stream().filter(old -> !isGone.test(old.tableId)), Stream.of(attempt))
-                        .toList());
+                : new Creation(
+                        Stream.concat(attempts.stream().filter(old -> !isGone.test(old.tableId)), Stream.of(attempt))
+                                .toList());
     }
 }

@@ -31,9 +31,7 @@ record CreationAttempt(Cluster cluster, EditStore store, String name, RunningQue
         if (origin == null || cluster.featureLevel() < Creation.LEVEL) {
             return;
         }
-        var own = new Creation.Attempt(
-                staging.id(),
-                query.request().checksumWithCuts());
+        var own = new Creation.Attempt(staging.id(), query.request().checksumWithCuts());
         judge(origin, stored -> {
             // It is read after the entries, whose tables were made before them.
             ClusterState state = query.await(cluster.refresh(query.deadline()));

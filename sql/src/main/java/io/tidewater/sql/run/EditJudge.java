@@ -216,19 +216,23 @@ final class EditJudge {
                     .filter(filter -> read.scans().stream()
                             .allMatch(scan -> scan.filters().contains(filter)))
                     .toList();
-            List<Column> columns =
-                    Stream.concat(known.stream(), Stream.of(Column.SIGN)).toList();
+            List<Column> columns = Stream.concat(
+                            known.stream(), Stream.of(Column.SIGN, Column.PARTITION, Column.POSITION))
+                    .toList();
+            JointConditions joint = new JointConditions(last, query);
             List<EditReading.Scan> untouched = new ArrayList<>(read.scans());
             List<EditReading.Scan> touched = new ArrayList<>();
-            var _ = anyMatch(scans().scan(changesUpTo(last, columns, common), query.deadline()), found -> {
-                Predicate<EditReading.Scan> passesAny = testOf(known, found);
-                untouched.removeIf(scan -> passesAny.test(scan) && touched.add(scan));
-                return untouched.isEmpty() || touched.stream().anyMatch(scan -> scan.recheck() == null);
-            });
-            return touched.stream().anyMatch(scan -> scan.recheck() == null)
-                    || !touched.stream()
-                            .allMatch(scan ->
-                                    Objects.requireNonNull(scan.recheck()).findsNoOthersAt(last, query));
+            return anyMatch(scans().scan(changesUpTo(last, columns, common), query.deadline()), found -> {
+                        if (!untouched.isEmpty()) {
+                            Predicate<EditReading.Scan> passesAny = testOf(known, found);
+                            untouched.removeIf(scan -> passesAny.test(scan) && touched.add(scan));
+                        }
+                        joint.noteChanges(found, known.size());
+                        return touched.stream().anyMatch(scan -> scan.recheck() == null);
+                    })
+                    || !joint.findNoOthers(touched.stream()
+                            .map(scan -> Objects.requireNonNull(scan.recheck()))
+                            .toList());
         }
 
         /** Whether a scan's filters pass any of these rows, which begin with the known columns. */

@@ -28,21 +28,15 @@ record EditReading(
      * @param filters they pass all rows on which it depends, and may pass many more
      * @param recheck asked only once a row that they pass has changed. Without one, that is a conflict
      */
-    record Scan(List<ColumnFilter> filters, @Nullable Recheck recheck) {
-        static List<Scan> of(List<List<ColumnFilter>> scans, @Nullable Recheck recheck) {
+    record Scan(List<ColumnFilter> filters, @Nullable HeldCondition recheck) {
+        static List<Scan> of(List<List<ColumnFilter>> scans, @Nullable HeldCondition recheck) {
             return scans.stream().map(filters -> new Scan(filters, recheck)).toList();
         }
 
         /** For one of several statements, which may have read rows that the cut of the recheck lacks. */
         Scan notBefore(Cut read) {
-            Recheck own = recheck;
-            return own == null ? this : new Scan(filters, (cut, query) -> own.findsNoOthersAt(cut.join(read), query));
+            return recheck == null ? this : new Scan(filters, recheck.notBefore(read));
         }
-    }
-
-    interface Recheck {
-        /** Whether the read would find no other rows at this later cut, given that those it found are still live. */
-        boolean findsNoOthersAt(Cut cut, RunningQuery query);
     }
 
     /**

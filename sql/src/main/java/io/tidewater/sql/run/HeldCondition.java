@@ -1,6 +1,7 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
@@ -10,8 +11,12 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.bulk.ConvertedRows;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.ParsedCommand;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Select;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param others the cuts of the other tables that it has read
  * @param count of the rows that it took
+ * @param basis a cut that it is never run before
+ * @param requireSameViews fails if a plain view that it names may have another text by now
  */
 record HeldCondition(
         TransactionEdits.Services services,
@@ -29,11 +36,19 @@ record HeldCondition(
         List<@Nullable Object> params,
         Instant now,
         List<Cut> others,
-        long count)
-        implements EditReading.Recheck {
+        long count,
+        @Nullable Cut basis,
+        Runnable requireSameViews) {
+    private static final List<Column> PLACE = List.of(Column.POSITION);
+
     /** For a statement that reads its table only for its condition. */
     static HeldCondition of(
-            TransactionEdits.Services services, TableDefinition table, Token read, long count, RunningQuery query) {
+            TransactionEdits.Services services,
+            TableDefinition table,
+            Token read,
+            long count,
+            Runnable requireSameViews,
+            RunningQuery query) {
         return new HeldCondition(
                 services,
                 table,
@@ -41,7 +56,13 @@ record HeldCondition(
                 query.request().params(),
                 query.now(),
                 read.cuts().stream().filter(cut -> cut.tableId() != table.id()).toList(),
-                count);
+                count,
+                null,
+                requireSameViews);
+    }
+
+    HeldCondition notBefore(Cut read) {
+        return new HeldCondition(services, table, sql, params, now, others, count, read, requireSameViews);
     }
 
     /** About the heap that it takes. */
@@ -57,21 +78,40 @@ record HeldCondition(
                         .sum();
     }
 
-    @Override
-    public boolean findsNoOthersAt(Cut cut, RunningQuery query) {
+    /** Whether it would find no other rows at this later cut, given that those it found are still live. */
+    boolean findsNoOthersAt(Cut cut, RunningQuery query) {
+        return gives(count, cut, params, this::countRows, query) && hasSameViews();
+    }
+
+    boolean hasSameViews() {
+        try {
+            requireSameViews.run();
+            return true;
+        } catch (TidewaterException _) {
+            return false;
+        }
+    }
+
+    /** Whether a count comes out as expected at a later cut of its table, with its own clock and its cuts of the other tables. */
+    boolean gives(
+            long expected,
+            Cut cut,
+            List<@Nullable Object> values,
+            Function<RunningQuery, Long> counting,
+            RunningQuery query) {
         List<Token> at =
-                List.of(Token.of(Stream.concat(Stream.of(cut), others.stream()).toList()));
+                List.of(Token.of(Stream.concat(Stream.of(basis == null ? cut : cut.join(basis)), others.stream())
+                        .toList()));
         QueryRequest request = new QueryRequest(
                 sql,
-                params,
+                values,
                 List.of(),
                 at,
                 false,
                 query.request().level(),
                 query.deadline().remainingMillis());
         try {
-            return query.listing().gather(() -> services.deletes().asPartOf(query, request, now, this::countRows))
-                    == count;
+            return query.listing().gather(() -> services.deletes().asPartOf(query, request, now, counting)) == expected;
         } catch (TidewaterException e) {
             if (e.code().isTransient() || query.failure() != null) {
                 throw e;
@@ -104,11 +144,30 @@ record HeldCondition(
     }
 
     private long countRows(UpdateSource update, RunningQuery part) {
-        List<Column> any = List.of(Column.POSITION);
-        int parameterCount =
-                ParsedSelect.parameterCountOf(update.selecting(table.schema().columns()));
+        return countRows(
+                update.selecting(PLACE),
+                ParsedSelect.parameterCountOf(update.selecting(table.schema().columns())),
+                part);
+    }
+
+    /** The FROM and WHERE of a DELETE or an UPDATE. */
+    Optional<Select> parse(Deadline deadline) {
+        Rewrites rewrites = services.rewrites();
+        Query rows = switch (services.parser().apply(sql)) {
+            case ParsedCommand.Update update ->
+                rewrites.sourceOf(update, table, sql, deadline).selecting(PLACE);
+            case ParsedCommand.Delete delete -> rewrites.oldRowsOf(delete, sql, deadline);
+            default -> null;
+        };
+        return rows != null && rows.body() instanceof Select select && rows.equals(Query.of(select))
+                ? Optional.of(select)
+                : Optional.empty();
+    }
+
+    /** @param positions it selects only that hidden column */
+    long countRows(Query positions, int parameterCount, RunningQuery part) {
         ConvertedRows rows = services.inserts()
-                .plan(update.selecting(any), parameterCount, table, any, part)
+                .plan(positions, parameterCount, table, PLACE, part)
                 .start();
         long found = 0;
         for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {

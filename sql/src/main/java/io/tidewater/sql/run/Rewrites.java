@@ -137,6 +137,10 @@ final class Rewrites {
                 update, parser.parseRespelled(sql, update.select(), deadline), SqlDialect.of(sql), table);
     }
 
+    Query oldRowsOf(ParsedCommand.Delete delete, String sql, Deadline deadline) {
+        return parser.parse(sql, delete.start(), deadline);
+    }
+
     Replacing partsOf(ParsedCommand.Replace replace, TableDefinition table, String sql, Deadline deadline) {
         Query oldRows = parser.parseRespelled(sql, replace.oldRows(), deadline);
         Query newRows = parser.parse(sql, replace.insert().start(), deadline);

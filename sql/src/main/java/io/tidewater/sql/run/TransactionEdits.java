@@ -100,7 +100,9 @@ final class TransactionEdits implements SqlService.HeldEdits {
                     + replaced.toBytes().length
                     + scans.stream()
                             .mapToLong(scan -> scan.filters().toString().length()
-                                    + (scan.recheck() instanceof HeldCondition condition ? condition.sizeBytes() : 0))
+                                    + (scan.recheck() == null
+                                            ? 0
+                                            : scan.recheck().sizeBytes()))
                             .sum();
         }
 
@@ -235,7 +237,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
                 begun.scans().get(),
                 begun.plan().readsOwnTable()
                         ? null
-                        : HeldCondition.of(services, begun.table(), begun.at(), count, query));
+                        : HeldCondition.of(services, begun.table(), begun.at(), count, () -> {}, query));
     }
 
     /** Gives the rows that meet the condition while the reader wants more, notes their keys, and counts them. */
@@ -263,12 +265,23 @@ final class TransactionEdits implements SqlService.HeldEdits {
         List<Column> withPlaces =
                 Stream.concat(columns.stream(), PLACES.stream()).toList();
         Query select = update.selecting(withPlaces);
+        Runnable requireSameNames = edits.judge().watchNames();
         if (!parts.isEmpty()) {
             requireUnseen(update, select, query);
         }
         return deletes.asPartOf(query, query.request().at(), part -> {
             Inserts.Source source = services.inserts.plan(select, 0, target, withPlaces, part);
             List<List<ColumnFilter>> scans = EditReading.scansOf(source.planned(), target.id());
+            List<String> named = namesIn(select, query);
+            boolean readsAgain = readsOwnTableAgain(named, target);
+            if (readsAgain && !parts.isEmpty()) {
+                throw readAgain();
+            }
+            Runnable requireSameViews = named.stream()
+                            .flatMap(name -> services.names.findKnown(name).stream())
+                            .anyMatch(entry -> entry.kind() == ParsedCommand.ObjectKind.PLAIN_VIEW)
+                    ? requireSameNames
+                    : () -> {};
             PositionSet.Builder old = new PositionSet.Builder();
             List<ColumnBatch> rows = gather(source, batch -> {
                 ColumnBatch places = NewRows.copy(batch, PLACES).build();
@@ -295,28 +308,50 @@ final class TransactionEdits implements SqlService.HeldEdits {
                     false,
                     EditReading.Scan.of(
                             scans,
-                            readsOwnTableAgain(select, target, query)
+                            readsAgain
                                     ? null
-                                    : HeldCondition.of(services, target, snapshot.token(), checked.count(), query)),
+                                    : HeldCondition.of(
+                                            services,
+                                            target,
+                                            snapshot.token(),
+                                            checked.count(),
+                                            requireSameViews,
+                                            query)),
                     part.tables());
         });
     }
 
-    /** Any plain view may. */
-    private boolean readsOwnTableAgain(Query select, TableDefinition target, RunningQuery query) {
+    private static List<String> namesIn(Query select, RunningQuery query) {
         return new ParsedSelect(select, SqlDialect.of(query.sql()))
-                        .references().values().stream()
-                                .flatMap(path -> services.names.findKnown(path.getLast()).stream())
-                                .filter(entry -> entry.kind() == ParsedCommand.ObjectKind.PLAIN_VIEW
-                                        || entry.table().id() == target.id())
-                                .count()
+                .references().values().stream().map(List::getLast).toList();
+    }
+
+    private boolean readsOwnTableAgain(List<String> named, TableDefinition target) {
+        return named.stream()
+                        .filter(name -> leadsTo(target, name, new HashSet<>()))
+                        .count()
                 > 1;
+    }
+
+    /** Whether a name is the table's, or that of a view which reads it at any depth. */
+    private boolean leadsTo(TableDefinition target, String name, Set<String> seen) {
+        return seen.add(name)
+                && services.names
+                        .findKnown(name)
+                        .filter(entry -> entry.kind() == ParsedCommand.ObjectKind.PLAIN_VIEW
+                                ? entry.plainView().sources().stream().anyMatch(source -> leadsTo(target, source, seen))
+                                : entry.table().id() == target.id())
+                        .isPresent();
+    }
+
+    private TidewaterException readAgain() {
+        return refusal("not read that table or a plain view of it");
     }
 
     /** Refuses an UPDATE that would do otherwise if it saw the earlier statements' work. */
     private void requireUnseen(UpdateSource update, Query select, RunningQuery query) {
-        if (readsOwnTableAgain(select, target(), query)) {
-            throw refusal("not read that table or a plain view");
+        if (readsOwnTableAgain(namesIn(select, query), target())) {
+            throw readAgain();
         }
         if (update.mayTest(changed)) {
             Query oldRows = update.oldRows();
