@@ -12,7 +12,7 @@
 - The guard for an IN's key changed a key that stood beside another condition.
 - DuckDB's parser makes one list of `a AND (b AND c)`. PostgreSQL does so only from the left.
 
-**Fix.** Equal subqueries after a GROUP BY share their tables' names. One in WHERE does not, since its scan may be narrowed. A key is translated alike everywhere, is left alone by the guard, and stands in a cast within an AND or OR of its own kind. Casting it in GROUP BY too was tried first, and broke the search for the types of untyped values.
+**Fix.** Equal subqueries after a GROUP BY share their tables' names. One in WHERE does not, since its scan may be narrowed. A key is translated alike everywhere, is left alone by the guard [once it has been computed](regressions-of-the-rewrites.md), and stands in a cast within an AND or OR of its own kind. Casting it in GROUP BY too was tried first, and broke the search for the types of untyped values.
 The fifth is refused under grouping sets on the PostgreSQL port, since the parentheses are gone by then.
 
 Two refusals nearby are mended: JSON keys that differ only in case, and `GROUPING` of a key's second alias.

@@ -6,7 +6,7 @@
 
 **Cause.** Each guard named its operand several times, so nested ones multiplied. A PIVOT's value can name one aggregate, once. The long list put an error of type text beside a boolean.
 
-**Fix.** A rule that repeats an operand of over 24 nodes has it computed once, by a lambda that the planner sees as a function of that operand (`Expr.Let`). A formula of floats whose quick test would pass 120 nodes is computed step by step, which names each operand once. The limit for views is unchanged.
+**Fix.** A rule that repeats an operand of over 24 nodes has it computed once, by a lambda that the planner sees as a function of that operand (`Expr.Let`). A formula of floats whose quick test would pass 500 nodes, or 120 in a materialized view, is computed step by step, which names each operand once. The limit for views is unchanged.
 
 The order of a view's states follows its translation's form, and nodes of 0.6.0 make pieces in the old one. So a view from before level 8 keeps the old form, unless it exists and does not compile in it. Such a view has no pieces of level 7.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The guard that keeps an IN's key from failing on decided rows put the whole pair into a CASE. DuckDB compares a row field by field only where it is written out. Any other is one struct, in which NULL equals NULL.
 
-**Fix.** Each field that may fail gets the CASE by itself. The same guard now reaches an IN within a longer operand, and within a branch of a CASE.
+**Fix.** Each field that may fail gets the CASE by itself. The same guard now reaches an IN within a longer operand. It also reached into the branches of a CASE, which [changed values and was taken out](regressions-of-the-rewrites.md).
 
 A correlated subquery is still computed for rows that its guard rules out, and can fail there. Hiding the outer columns from it would slow every `a = 1 AND EXISTS (...)`, so that was not built.
 

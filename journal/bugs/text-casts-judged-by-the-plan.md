@@ -7,7 +7,7 @@
 **Cause.** DuckDB's abbreviations are those of old Java. The bound plan was asked about DECIMALs only for four forms of FROM.
 
 **Fix.** `TextCasts` judges the bound plan of each statement that may have both text and a DECIMAL. It refuses any conversion that no guard stands before, whatever its form, and any constant with an ambiguous abbreviation that becomes an instant.
-`AmbiguousZones` fails a row's text in a cast, an equality, `strptime` and an INSERT. The abbreviations are BST, AST, NST, IST, SST, ACT, ART and ECT.
+`AmbiguousZones` fails a row's text in a cast, an equality, `strptime`, a function's zone and an INSERT. The abbreviations are BST, AST, NST, IST, SST, ACT, ART and ECT.
 
 The ruling was to delete the guards by form. Only the search for the four forms went. The rest turn statements that 0.6.0 documented, such as `(doc -> 'volts') > 229.5`, into right answers, and stored views need them. Without them the judge would refuse those. A form that they miss is now refused, and no longer wrong.
 

@@ -123,7 +123,7 @@ class RandomRewrites(RandomSql):
             return self.test(depth - 1)
 
         def guarded(test: str) -> str:
-            forms = [f"t.n <> 0 AND {test}", f"t.n = 0 OR {test}", f"CASE WHEN t.n <> 0 THEN {test} END"]
+            forms = [f"t.n <> 0 AND {test}", f"t.n = 0 OR {test}"]
             return self.pick(*forms)
 
         def constants(count: int) -> str:

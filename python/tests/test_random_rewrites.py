@@ -137,6 +137,73 @@ def test_a_pivot_has_the_totals_of_its_cells(postgres: psycopg.Connection, port:
         assert by_wire(port)(pivot) == by_wire(postgres)(grouped)
 
 
+@pytest.fixture(scope="module")
+def bills(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    columns = "id integer, code text, hour integer, amount numeric(10,2), days integer, fixed integer, r real"
+    rows = "(1, '1', 8, 0.94, 3, NULL, 0.1), (2, 'n/a', 8, 7.38, 0, 5, 0.3), (3, '7', 2, 1.00, 30, NULL, 0.5)"
+    for each in postgres, port:
+        each.execute(f"CREATE TABLE rw_bills ({columns})")
+        each.execute(f"INSERT INTO rw_bills VALUES {rows}")
+
+
+PEAK = "hour + 1 IN (7, 8, 9, 10, 18, 19, 20)"
+KNOWN = "code::int IN (1, 2, 3, 4, 5, 6, 7)"
+CODED = "FROM rw_bills WHERE code ~ '^[0-9]+$'"
+
+
+@pytest.mark.usefixtures("bills")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT code::int, count(*) {CODED} AND {KNOWN} GROUP BY 1",
+        f"SELECT code::int, count(*) {CODED} AND code::int NOT IN (2, 3, 4, 5, 6, 7) GROUP BY 1",
+        f"SELECT code::int, count(*) {CODED} AND code::int IN (SELECT id FROM rw_bills) GROUP BY 1",
+        f"SELECT {KNOWN}, count(*) {CODED} AND {KNOWN} GROUP BY 1",
+        f"SELECT {KNOWN} {CODED} GROUP BY 1 UNION ALL SELECT code <> 'n/a' AND {KNOWN} FROM rw_bills",
+        f"SELECT days > 0 AND {PEAK}, hour + 1, count(*) FROM rw_bills GROUP BY days > 0 AND {PEAK}, hour + 1",
+        f"SELECT CASE WHEN id = 0 THEN 0 ELSE amount / 7 * CASE WHEN {PEAK} THEN 1 ELSE 2 END END / 3 FROM rw_bills",
+        f"SELECT coalesce(fixed, CASE WHEN 60 / days > 10 THEN 1 WHEN {PEAK} THEN 2 END) FROM rw_bills",
+        "SELECT id, '0.1' IN (r, 0.2), '0.1' NOT IN (r, 0.2, 0.4), '0.24' IN (r, 0.2) FROM rw_bills",
+        "SELECT id, '0.94' IN (r, amount), '0.941' IN (r::float8, amount), '0.1' IN (r, r::float8) FROM rw_bills",
+        "SELECT id, '0.1' IN (amount, 0.1::real, 0.2), '0.1' BETWEEN r AND amount FROM rw_bills",
+    ],
+)
+def test_a_list_changes_nothing_around_it(postgres: psycopg.Connection, port: psycopg.Connection, sql: str) -> None:
+    assert by_wire(port)(sql) == by_wire(postgres)(sql)
+
+
+@pytest.mark.usefixtures("bills")
+def test_a_view_guards_the_list_of_its_key(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    sql = f"SELECT code::int AS fault, count(*) AS n {CODED} AND {KNOWN} GROUP BY 1"
+    assert through_view(by_wire(port))(sql) == by_wire(postgres)(sql)
+
+
+@pytest.mark.usefixtures("bills")
+@pytest.mark.parametrize("value", ["0.1", Decimal("0.1")])
+def test_a_repeated_parameter_is_no_array(
+    postgres: psycopg.Connection, port: psycopg.Connection, value: object
+) -> None:
+    sql = "SELECT id FROM rw_bills WHERE r IN (%(a)s, %(a)s, %(a)s)"
+    assert port.execute(sql, {"a": value}).fetchall() == postgres.execute(sql, {"a": value}).fetchall() == [(1,)]
+
+
+@pytest.mark.usefixtures("bills")
+def test_expected_failure_of_a_parameter_that_begins_a_list_four_times(
+    postgres: psycopg.Connection, port: psycopg.Connection
+) -> None:
+    """A known issue: it is taken for the mark of an array, whose numbers are not rounded to a real."""
+    sql = "SELECT id FROM rw_bills WHERE r IN (%(a)s, %(a)s, %(a)s, %(a)s)"
+    assert [each.execute(sql, {"a": Decimal("0.1")}).fetchall() for each in (postgres, port)] == [[(1,)], []]
+
+
+def test_expected_failure_of_a_subquery_in_a_branch(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
+    """A known issue: DuckDB computes the left side of such an IN for every row, also for those of another branch."""
+    sql = "SELECT count(CASE WHEN n <> 0 THEN 12 / n IN (SELECT n FROM rw_other) END) FROM rw_rows"
+    assert ask(postgres, sql).rows
+    with pytest.raises(RefusedError, match="zero"):
+        ask(port, sql)
+
+
 def test_expected_failure_of_a_correlated_subquery_behind_a_guard(
     postgres: psycopg.Connection, port: psycopg.Connection
 ) -> None:

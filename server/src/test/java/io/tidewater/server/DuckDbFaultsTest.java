@@ -260,6 +260,11 @@ class DuckDbFaultsTest extends ClientFixture {
             SELECT tz = concat(issued, ' 11:00:00 BST') FROM bills | several zones
             SELECT strptime(concat(issued, ' 11:00 BST'), '%Y-%m-%d %H:%M %Z') FROM bills | several zones
             SELECT tz AT TIME ZONE 'BST' FROM bills | several zones
+            SELECT strptime('2027-07-05 11:00 AM BST', '%Y-%m-%d %I:%M %p %Z') | several zones
+            SELECT strptime(concat('BST ', issued), '%Z %Y-%m-%d') FROM bills | several zones
+            SELECT tz AT TIME ZONE place FROM bills, (VALUES ('BST')) sites(place) | several zones
+            SELECT make_timestamptz(2027, 7, 5, 11, 0, 0, place) FROM (VALUES ('BST')) sites(place) | several zones
+            SELECT time_bucket(INTERVAL 1 DAY, tz, place) FROM bills, (VALUES ('BST')) sites(place) | several zones
             SELECT json_transform('{"a": 0.00001234e5}', '{"a": "DECIMAL(4,3)"}') | by itself
             SELECT json_transform('{"a": "39858e-5"}', '{"a": "DECIMAL(4,3)"}') | by itself
             SELECT '[1.2e-3]'::DECIMAL(3,3)[] | by itself

@@ -12,4 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record Untyped(@Nullable String text, String ownType, boolean isText) {
     /** What begins the string that stands for one in a statement. Its index follows. */
     public static final String MARK = "\1untyped ";
+
+    /** A list after IN that begins with this many copies of a parameter stands for an array, whose numbers keep their own type. */
+    public static final int ARRAY_MARK_COPIES = 4;
 }

@@ -5,8 +5,10 @@ import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -17,8 +19,13 @@ import java.util.regex.Pattern;
  * AST is Alaska. A text that ends in one does not become a TIMESTAMPTZ.
  */
 public final class AmbiguousZones {
+    private static final String NAMES = "(BST|AST|NST|IST|SST|ACT|ART|ECT)";
+
     /** It is found in such a text, by Java and by DuckDB. */
-    public static final String PATTERN = "(?i)\\d:\\d[\\d:.]*\\s*(BST|AST|NST|IST|SST|ACT|ART|ECT)\\b";
+    public static final String PATTERN = "(?i)\\d:\\d[\\d:.]*\\s*" + NAMES + "\\b";
+
+    /** The same for a zone by itself, or a text whose format may have it anywhere. {@code Australia/ACT} is a place. */
+    private static final String ANYWHERE = "(?i)(^|[^a-z/]|\\d/|\\d[ap]m)" + NAMES + "([^a-z]|$)";
 
     public static final String MESSAGE =
             "The abbreviation of this time stands for several zones. Write an offset, or a place such as Europe/London";
@@ -26,6 +33,10 @@ public final class AmbiguousZones {
     private static final Pattern IN_JAVA = Pattern.compile(PATTERN);
 
     private static final Pattern WITH_ZONE = Pattern.compile("(?i)timestamptz|timestamp with time zone");
+
+    /** How many arguments each function has if one is a zone. */
+    private static final Map<String, Integer> ARGUMENTS_WITH_ZONE =
+            Map.of("timezone", 2, "make_timestamptz", 7, "time_bucket", 3);
 
     /** DuckDB converts a row's text unasked only for these. */
     private static final Set<Operator> EQUALITIES =
@@ -39,7 +50,11 @@ public final class AmbiguousZones {
 
     /** The same value, of any type, but it fails for such a text. */
     public static Expr refusedIn(Expr value) {
-        return once(value, text -> RareFaults.failingIf(hasOne(text), MESSAGE, text));
+        return refusedIn(value, PATTERN);
+    }
+
+    private static Expr refusedIn(Expr value, String pattern) {
+        return once(value, text -> RareFaults.failingIf(hasOne(text, pattern), MESSAGE, text));
     }
 
     /** For the texts of rows. {@link TextCasts} judges constants. The query must bind. */
@@ -48,12 +63,14 @@ public final class AmbiguousZones {
             throw SqlErrors.invalid("%s", MESSAGE);
         }
         List<Expr> readers = query.allNodes()
-                .filter(node -> readsZone(node)
+                .filter(node -> (readsZone(node) || takesZoneOfRow(node))
                         && (!(node instanceof Expr.Cast)
                                 || mayBeText.test(node.children().getFirst())))
                 .toList();
         Query read = new TypedRewrite(
-                        node -> node.children().subList(0, 1), "(?s).*(VARCHAR|JSON).*", AmbiguousZones::guarded)
+                        node -> List.of(node.children().get(placeOfText(node))),
+                        "(?s).*(VARCHAR|JSON).*",
+                        AmbiguousZones::guarded)
                 .applyIfAny(query, readers, binder);
         List<Expr> comparisons = read.allNodes()
                 .filter(node -> node instanceof Expr.Operation(Operator operator, List<Expr> sides)
@@ -70,9 +87,22 @@ public final class AmbiguousZones {
 
     private static boolean isZoneArgument(Expr node) {
         return node instanceof Expr.Call call
-                && call.name().matches("timezone|make_timestamptz|time_bucket")
+                && ARGUMENTS_WITH_ZONE.containsKey(call.name())
                 && call.children().stream()
                         .anyMatch(zone -> zone instanceof Expr.Literal literal && isIn("0:0 " + literal.text()));
+    }
+
+    private static boolean takesZoneOfRow(Expr node) {
+        return node instanceof Expr.Call call
+                && call.children().size() == ARGUMENTS_WITH_ZONE.getOrDefault(call.name(), -1)
+                && call.children().get(placeOfText(call)).contains(Expr.Name.class::isInstance);
+    }
+
+    /** Which of its operands may name a zone. */
+    private static int placeOfText(Expr reader) {
+        return Exprs.isCall(reader, "make_timestamptz") || Exprs.isCall(reader, "time_bucket")
+                ? reader.children().size() - 1
+                : 0;
     }
 
     /** PostgreSQL's dialect has made an offset of each abbreviation in {@code pg_input}. */
@@ -88,22 +118,25 @@ public final class AmbiguousZones {
 
     private static Expr guarded(Expr reader) {
         boolean givesNull = reader instanceof Expr.Cast cast ? cast.orNull() : Exprs.isCall(reader, "try_strptime");
-        Expr value = reader.children().getFirst();
-        Iterator<Expr> first = List.of(
-                        givesNull
-                                ? once(value, text -> Operator.CASE.of(hasOne(text), Expr.Literal.NULL, text))
-                                : refusedIn(value))
-                .iterator();
-        return reader.mapChildren(child -> first.hasNext() ? first.next() : child);
+        String pattern = reader instanceof Expr.Cast ? PATTERN : ANYWHERE;
+        List<Expr> operands = new ArrayList<>(reader.children());
+        Expr value = operands.get(placeOfText(reader));
+        operands.set(
+                placeOfText(reader),
+                givesNull
+                        ? once(value, text -> Operator.CASE.of(hasOne(text, pattern), Expr.Literal.NULL, text))
+                        : refusedIn(value, pattern));
+        Iterator<Expr> next = operands.iterator();
+        return reader.mapChildren(_ -> next.next());
     }
 
     private static Expr once(Expr value, UnaryOperator<Expr> body) {
         return value.children().isEmpty() ? body.apply(value) : new Expr.Let(value, body.apply(Expr.Let.VALUE));
     }
 
-    private static Expr hasOne(Expr value) {
+    private static Expr hasOne(Expr value, String pattern) {
         return Operator.AND.of(
                 Expr.Call.of("regexp_matches", Expr.Call.of("typeof", value), Expr.Literal.of("VARCHAR|JSON")),
-                Expr.Call.of("regexp_matches", Expr.Cast.of(value, "TEXT"), Expr.Literal.of(PATTERN)));
+                Expr.Call.of("regexp_matches", Expr.Cast.of(value, "TEXT"), Expr.Literal.of(pattern)));
     }
 }

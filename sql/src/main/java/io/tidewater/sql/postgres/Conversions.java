@@ -133,10 +133,15 @@ final class Conversions {
         };
     }
 
+    static boolean spellsNumber(Term value) {
+        String string = value.string();
+        return string != null && NUMBER.matcher(string.strip()).matches();
+    }
+
     /** A cast to a {@code numeric} without a scale. */
     Term toNumeric(Term value) {
         String string = value.string();
-        if (string != null && NUMBER.matcher(string.strip()).matches()) {
+        if (string != null && spellsNumber(value)) {
             return terms.exact(new BigDecimal(string.strip()));
         }
         TypeKind kind = terms.require(value);

@@ -42,8 +42,9 @@ final class Expressions {
     private final Conversions conversions;
     private final CallRules calls;
     private final OperationRules operations;
-    private final LazyConditions lazyConditions;
-    private final Set<Expr> translatedKeys = new HashSet<>();
+
+    /** Each block's keys as translated. A block has no entry while what precedes its groups is translated. */
+    private final IdentityHashMap<Namespace, Set<Expr>> translatedKeys = new IdentityHashMap<>();
 
     private final IdentityHashMap<Namespace, GroupKeys> groupKeys = new IdentityHashMap<>();
     private final Set<Expr> subscripted = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -58,7 +59,6 @@ final class Expressions {
         conversions = new Conversions(terms);
         calls = new CallRules(terms);
         operations = new OperationRules(terms);
-        lazyConditions = new LazyConditions(terms, node -> !translatedKeys.isEmpty() && translatedKeys.contains(node));
     }
 
     /** A whole item of a SELECT. */
@@ -157,7 +157,7 @@ final class Expressions {
             case Expr.Subquery subquery -> {
                 Term term = subquery(subquery, names);
                 if (rewrites && isGroupKey(expr, names)) {
-                    translatedKeys.add(term.expr());
+                    noteTranslatedKey(term, names);
                 }
                 yield term;
             }
@@ -173,11 +173,30 @@ final class Expressions {
     /** It has one spelling wherever it stands, and what is computed from it holds that very expression. */
     private Term groupKey(Expr key, Namespace names) {
         // In a copy, no part counts as a condition that chooses rows.
-        Term term = compound(regrouped(key.rewrite(UnaryOperator.identity()), names), names, true);
-
-        translatedKeys.add(term.expr());
+        Term term = beforeGroups(
+                names, () -> compound(regrouped(key.rewrite(UnaryOperator.identity()), names), names, true));
+        noteTranslatedKey(term, names);
         term.checking(null);
         return term.digits() != null ? term.withoutDigits() : term.losingScaleIf(() -> true);
+    }
+
+    private void noteTranslatedKey(Term key, Namespace names) {
+        Set<Expr> keys = translatedKeys.get(names);
+        if (keys != null) {
+            keys.add(key.expr());
+        }
+    }
+
+    /** Translates what is computed for each row, as a WHERE or a key is. No key's value is there yet. */
+    <T> T beforeGroups(Namespace names, Supplier<T> translation) {
+        Set<Expr> keys = translatedKeys.remove(names);
+        try {
+            return translation.get();
+        } finally {
+            if (keys != null) {
+                translatedKeys.put(names, keys);
+            }
+        }
     }
 
     /** DuckDB's parser takes all that follows {@code ->} for the key. PostgreSQL reads {@code doc -> 'a' ->> 'b'} from the left. */
@@ -211,7 +230,6 @@ final class Expressions {
 
     /** Equal numbers may have different digits, so a column that makes groups has none. */
     private Optional<Term> digitColumn(Expr.Name name, Namespace names, Predicate<Term> lacksScale) {
-
         return names.inFrom(name.path())
                 .filter(column -> column.value().origin() != null && lacksScale.test(column.value()))
                 .filter(_ -> !groupKeys.getOrDefault(names, GroupKeys.NONE).read(name))
@@ -256,6 +274,9 @@ final class Expressions {
             keys.requireVisibleIn(query, terms);
         }
         groupKeys.put(names, keys);
+        if (!terms.copiesOperands()) {
+            translatedKeys.put(names, new HashSet<>());
+        }
     }
 
     /** In a WHERE, and in what its ANDs and ORs join, a null counts as false. */
@@ -435,7 +456,9 @@ final class Expressions {
         }
         if (isRewritten && isJunction(expr)) {
             boolean choosesRows = filters.contains(expr) || choosers.contains(expr);
-            return lazyConditions.junction(((Expr.Operation) expr).operator(), operands, choosesRows);
+            Set<Expr> keys = translatedKeys.getOrDefault(names, Set.of());
+            return new LazyConditions(terms, node -> !keys.isEmpty() && keys.contains(node))
+                    .junction(((Expr.Operation) expr).operator(), operands, choosesRows);
         }
         if (expr.children().stream().anyMatch(Expressions::isLambda)) {
             return terms.over(rebuilt, operands);
@@ -504,10 +527,7 @@ final class Expressions {
                         WindowFrames.withTypedBounds(window, operands, terms),
                         terms,
                         typed -> calls.translate((Expr.Window) withChildren(window, typed), typed));
-            case Expr.Operation operation ->
-                operations.translate(
-                        operation.operator(),
-                        operation.operator() == Operator.CASE ? lazyConditions.branches(operands) : operands);
+            case Expr.Operation operation -> operations.translate(operation.operator(), operands);
             case Expr.Collate _, Expr.Let _ -> terms.over(expr, operands);
             case Expr.Name _, Expr.Positional _, Expr.Literal _, Expr.Parameter _, Expr.Star _, Expr.Subquery _ ->
                 throw new IllegalStateException("It has no operands: " + expr);

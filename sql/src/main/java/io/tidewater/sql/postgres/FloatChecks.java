@@ -28,7 +28,10 @@ record FloatChecks(Terms terms) {
     private static final Pattern MAY_BE_TINY = Pattern.compile("[eE]-\\d\\d|0{30}");
 
     /** The test names its formula several times, so a longer one is always computed step by step. */
-    private static final int MAX_TESTED_NODES = 120;
+    private static final int MAX_TESTED_NODES = 500;
+
+    /** The same where the translation is kept, and so has a limit of its own. */
+    private static final int MAX_KEPT_NODES = 120;
 
     /** The formula's own size, up to which it is tested if {@link Terms#copiesOperands}. */
     private static final int MAX_COPIED_NODES = 1_000;
@@ -59,7 +62,8 @@ record FloatChecks(Terms terms) {
         Term isSuspect = underflows.stream()
                 .reduce(terms.fill("NOT isfinite($1)", plain), (one, other) -> terms.fill("$1 OR $2", one, other));
         Term tested = terms.fill("CASE WHEN $3 THEN $2 ELSE $1 END", plain, stepwise, isSuspect);
-        if (!terms.copiesOperands() && tested.traits().nodes() > MAX_TESTED_NODES) {
+        int limit = terms.hasSecondPlan() ? MAX_TESTED_NODES : MAX_KEPT_NODES;
+        if (!terms.copiesOperands() && tested.traits().nodes() > limit) {
             return stepwise;
         }
         return tested.withType(plain.sqlType()).withKind(plain::kind).checking(new Forms(plain, stepwise, underflows));

@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 /**
  * Keeps the right side of an AND or OR from failing on rows that its left side has decided, as in {@code x > 0 AND ln(x) > 1}. DuckDB
  * skips those rows only where a condition chooses rows. Where it is a value, all its operands are computed.
+ *
+ * @param isGroupKey whether a translated expression is a key that has been computed by the time the condition is
  */
 record LazyConditions(Terms terms, Predicate<Expr> isGroupKey) {
     private static final Set<String> NEVER_FAIL = Set.of("""
@@ -79,7 +81,7 @@ record LazyConditions(Terms terms, Predicate<Expr> isGroupKey) {
 
     /** DuckDB merges an AND with an AND around it, and would then not find a key of GROUP BY. */
     private Term keptApart(Term operand, Operator around) {
-        return Exprs.isOperation(operand.expr(), around) && isGroupKey.test(operand.expr()) && !terms.copiesOperands()
+        return Exprs.isOperation(operand.expr(), around) && isGroupKey.test(operand.expr())
                 ? terms.cast(operand, "BOOLEAN")
                 : operand;
     }
@@ -91,27 +93,6 @@ record LazyConditions(Terms terms, Predicate<Expr> isGroupKey) {
                         .sorted(Comparator.comparing(condition -> mayFail(condition.expr())))
                         .toList()
                 : conditions;
-    }
-
-    /** The operands of a CASE, in which no IN computes its key for a row that takes another branch. */
-    List<Term> branches(List<Term> given) {
-        if (!terms.checksValues() || terms.copiesOperands()) {
-            return given;
-        }
-        List<Term> operands = new ArrayList<>();
-        List<Term> deciders = new ArrayList<>();
-        for (Term operand : given) {
-            boolean isResult = operands.size() % 2 == 1;
-            if (isResult && mayDecide(operands.getLast())) {
-                Term condition = operands.getLast();
-                deciders.add(terms.fill("CAST($1 AS BOOLEAN) IS NOT TRUE", condition));
-                operands.add(withLazyKeys(operand, deciders));
-                deciders.set(deciders.size() - 1, condition);
-            } else {
-                operands.add(withLazyKeys(operand, deciders));
-            }
-        }
-        return operands;
     }
 
     private static boolean mayDecide(Term condition) {
@@ -127,9 +108,7 @@ record LazyConditions(Terms terms, Predicate<Expr> isGroupKey) {
         }
         List<Term> keys = new ArrayList<>();
         Expr changed = withLazyKeys(test.expr(), deciders, keys);
-        return keys.isEmpty()
-                ? test
-                : terms.over(changed, keys).withType(test.sqlType()).withKind(test::kind);
+        return keys.isEmpty() ? test : terms.over(changed, keys).withType("BOOLEAN");
     }
 
     private Expr withLazyKeys(Expr node, List<Term> deciders, List<Term> keys) {
@@ -141,12 +120,14 @@ record LazyConditions(Terms terms, Predicate<Expr> isGroupKey) {
                 : (Exprs.isOperation(node, Operator.IN) || Exprs.isOperation(node, Operator.NOT_IN))
                         && node.children().size() > MIN_JOINED_ITEMS;
         if (!isJoined) {
-            return terms.copiesOperands() && !Exprs.isOperation(node, Operator.NOT)
+            boolean isOneNot = Exprs.isOperation(node, Operator.NOT)
+                    && !Exprs.isOperation(node.children().getFirst(), Operator.NOT);
+            return terms.copiesOperands() && !isOneNot
                     ? node
                     : node.mapChildren(child -> withLazyKeys(child, deciders, keys));
         }
         UnaryOperator<Expr> lazy = value -> {
-            if (isThereBefore(value) || !mayFail(value)) {
+            if (!mayFail(value)) {
                 return value;
             }
             keys.add(unless(deciders, Expr.Literal.NULL, terms.over(value, List.of())));

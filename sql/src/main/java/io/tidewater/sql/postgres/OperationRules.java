@@ -1,5 +1,6 @@
 package io.tidewater.sql.postgres;
 
+import io.tidewater.spi.sql.Untyped;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
@@ -8,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,11 +40,7 @@ final class OperationRules {
             case BETWEEN ->
                 operands.getFirst().fields().isEmpty() && !meetsFloat(operands)
                         ? terms.operation(operator, comparable(operands))
-                        : all(
-                                Operator.AND,
-                                List.of(
-                                        compare(Operator.AT_LEAST, operands.getFirst(), operands.get(1)),
-                                        compare(Operator.AT_MOST, operands.getFirst(), operands.getLast())));
+                        : between(operands.getFirst(), operands.get(1), operands.getLast());
             case DISTINCT_FROM, NOT_DISTINCT_FROM -> distinct(operator, operands.getFirst(), operands.getLast());
             case IN, NOT_IN -> among(operator, operands, false);
             case IS_NULL, IS_NOT_NULL -> nullTest(operator, operands.getFirst());
@@ -74,6 +72,24 @@ final class OperationRules {
             case AND, OR, NOT -> terms.operation(operator, operands).withKind(TypeKind.BOOL);
             case FIELD, TRY, UNPACK, LAMBDA -> terms.operation(operator, operands);
         };
+    }
+
+    private Term between(Term value, Term low, Term high) {
+        return all(
+                Operator.AND,
+                List.of(
+                        compare(Operator.AT_LEAST, typedFor(value, low::kind), low),
+                        compare(Operator.AT_MOST, typedFor(value, high::kind), high)));
+    }
+
+    /** A string takes its type anew from each number that it is compared with. */
+    private Term typedFor(Term value, Supplier<TypeKind> other) {
+        if (!Conversions.spellsNumber(value) || !other.get().isNumber()) {
+            return value;
+        }
+        return other.get().compareTo(TypeKind.NUMERIC) <= 0
+                ? conversions.toNumeric(value)
+                : conversions.cast(value, other.get().sqlType());
     }
 
     private Term distinct(Operator operator, Term left, Term right) {
@@ -147,9 +163,14 @@ final class OperationRules {
             return amongFloats(operator, value, list);
         }
         // See UnrolledStatement: this is an array, whose elements keep their type.
-        if (list.size() > 1
+        if (list.size() >= Untyped.ARRAY_MARK_COPIES
                 && list.getFirst().expr().contains(Expr.Parameter.class::isInstance)
-                && list.getFirst().expr().equals(list.get(1).expr())
+                && list.stream()
+                                .limit(Untyped.ARRAY_MARK_COPIES)
+                                .map(Term::expr)
+                                .distinct()
+                                .count()
+                        == 1
                 && value.kind() == TypeKind.FLOAT4) {
             return among(
                     operator,
@@ -209,10 +230,11 @@ final class OperationRules {
         return operator == Operator.IN ? any : terms.operation(Operator.NOT, List.of(any));
     }
 
-    /** Whether an exact number is compared with a float, among others. DuckDB would make floats of them all, and perhaps REALs. */
+    /** Whether an exact number, or a string of one, is compared with a float, among others. DuckDB would make floats of them all, and perhaps REALs. */
     private boolean meetsFloat(List<Term> operands) {
         return !terms.copiesOperands()
-                && operands.getFirst().kind().compareTo(TypeKind.NUMERIC) <= 0
+                && (operands.getFirst().kind().compareTo(TypeKind.NUMERIC) <= 0
+                        || Conversions.spellsNumber(operands.getFirst()))
                 && !operands.getFirst().traits().isVolatile()
                 && operands.stream().anyMatch(each -> each.kind() == TypeKind.FLOAT4 || each.kind() == TypeKind.FLOAT8);
     }
@@ -223,11 +245,11 @@ final class OperationRules {
         List<Term> tests = new ArrayList<>();
         list.stream()
                 .filter(item -> item.namesColumn() || constants.size() == 1)
-                .forEach(item -> tests.add(compare(Operator.EQUAL, value, item)));
+                .forEach(item -> tests.add(compare(Operator.EQUAL, typedFor(value, item::kind), item)));
         if (constants.size() > 1) {
             TypeKind common = Terms.common(constants);
-            List<Term> rest =
-                    Stream.concat(Stream.of(value), constants.stream()).toList();
+            List<Term> rest = Stream.concat(Stream.of(typedFor(value, () -> common)), constants.stream())
+                    .toList();
             tests.add(
                     meetsFloat(rest)
                             ? terms.operation(

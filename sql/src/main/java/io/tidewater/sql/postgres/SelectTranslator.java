@@ -201,9 +201,13 @@ final class SelectTranslator {
         }
         UnaryOperator<Expr> translate =
                 expr -> expressions.translate(expr, names).expr();
+        Expr condition = select.where();
+        Expr where = condition == null ? null : expressions.beforeGroups(names, () -> translate.apply(condition));
         Select translated = select.withItems(List.of())
                 .withFrom(new Relation.None())
+                .withWhere(null)
                 .mapExpressions(translate)
+                .withWhere(where)
                 .withItems(items)
                 .withFrom(from.relation());
         List<Order> keys = (dialect == SqlDialect.POSTGRES

@@ -100,6 +100,18 @@ class TranslatorTest {
         }
     }
 
+    @Test
+    void aShortFormulaOfFloatsIsTestedOnce(@TempDir Path directory) throws IOException {
+        try (SqlFixture fixture = new SqlFixture(directory, Map.of())) {
+            fixture.create("CREATE TABLE loads (kw DOUBLE, kvar DOUBLE)");
+
+            String sql = translated("SELECT kw / sqrt(kw * kw + kvar * kvar) FROM loads", new Tables(fixture, false, 8))
+                    .getFirst();
+
+            assertThat(sql).containsPattern("^SELECT \\W*CASE");
+        }
+    }
+
     private static List<String> translated(String sql, Tables tables) {
         Deadline deadline = Deadline.afterMillis(60_000);
         Query written = new Parser(tables.fixture().engine()).parse(SqlDialect.POSTGRES.mark(sql), 0, deadline);

@@ -11,6 +11,7 @@ import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.sql.Untyped;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -95,7 +96,7 @@ public record UnrolledStatement(
             if (array != null) {
                 flat.set(index, array.isEmpty() ? null : array.getFirst());
                 if (membership != null && unrollsNulls && mayRoundAsReals(array)) {
-                    elements.append(", ").append(lexeme.value()).append(cast);
+                    elements.repeat(", " + lexeme.value() + cast, Untyped.ARRAY_MARK_COPIES - 1);
                 }
                 for (int element = 1; element < array.size(); element++) {
                     flat.add(array.get(element));
@@ -139,7 +140,7 @@ public record UnrolledStatement(
     }
 
     /**
-     * In PostgreSQL, a list's numbers are rounded to a REAL that they meet, and an array's are not. The first element is then named twice,
+     * In PostgreSQL, a list's numbers are rounded to a REAL that they meet, and an array's are not. The first element is then repeated,
      * which tells the translator so, and changes no answer in DuckDB's dialect.
      */
     private static boolean mayRoundAsReals(List<?> array) {

@@ -52,6 +52,7 @@ final class UntypedValues {
     }
 
     private static final List<String> DAYS = List.of("DATE", "TIMESTAMP", "TIMESTAMPTZ");
+    private static final List<String> FLOATS = List.of("REAL", "DOUBLE");
     /** A time of day that PostgreSQL may carry into the next day. */
     private static final Pattern END_OF_DAY = Pattern.compile("(?i)[ T](24:0|(11|23):59:(60|59\\.999999[5-9]))");
 
@@ -412,6 +413,13 @@ final class UntypedValues {
                             ? HexFormat.of().withPrefix("\\x").formatHex(bytes)
                             : bytes,
                     ""));
+        }
+        // As in '0.1' IN (real_column, 0.2), where the translator gives the string each type in turn.
+        if (use.parameter() < 0
+                && place != Place.FIELD
+                && met.types().size() > 1
+                && met.types().stream().anyMatch(FLOATS::contains)) {
+            return Optional.empty();
         }
         if (value instanceof Number) {
             return isCast || met.how() == How.ARGUMENT ? Optional.empty() : Optional.of(new Constant(value, ""));
