@@ -180,7 +180,10 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Names | After a swap, a bare replay from sequence 0 is not refused if the old table is purged or has had over 32 of its batches. A producer that resumes by `next_sequence` starts at 0 in the copy | Reading |
 | Exports | Someone who empties a failed export's marked folder and uses it again can still get its late file. An import does not know Iceberg's folders or Spark's `_spark_metadata`. No file that Spark or Hive wrote in the old calendar was tried | Reading |
 | Backups | A backup at a bucket's root deletes other objects under `tables/`. A token of a table that was made after the backup gets `INVALID_TOKEN` | Reading; seen |
-| SQL | What is computed from a constant or an uncorrelated subquery that is a key of ROLLUP is NULL in subtotals, and not in PostgreSQL. `'0.1' BETWEEN real AND numeric` differs too | Seen |
+| SQL | What is computed from a constant or an uncorrelated subquery that is a key of ROLLUP is NULL in subtotals, and not in PostgreSQL. `replace(text, '10:00:00 BST', ...)::timestamptz` is refused for its constant | Seen |
+| SQL | BST is not refused as a parameter of `AT TIME ZONE` in DuckDB's dialect, or in `strptime` with a format from a column | Reading |
+| Backups | They lack `cluster/creations/`. So after a restore, a CREATE TABLE AS that is retried after a rename makes a second table | Reading |
+| Loading | Once a copy has met a file's name, a grown file is looked up by value, which misses rows that were changed. After a rename, a Python producer uses the column types that it last saw | Reading |
 | PostgreSQL | After a FETCH has failed in a conversion, a held cursor goes on without that batch | Reading |
 | Controller | `VoterGate` counts a voter as written off by a lagging log. A new term starts every probation again | Reading |
 | Threads | A JVM on four cores hung for good as a cluster started in it. All carriers of virtual threads were pinned in loading classes of the S3 client. Small nodes have fewer carriers still | Seen once |
