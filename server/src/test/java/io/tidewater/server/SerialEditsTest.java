@@ -45,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -546,6 +547,30 @@ class SerialEditsTest {
                     assertState("40001", connection::commit);
                 }
             }
+        }
+    }
+
+    /** In each, the condition's text would no longer take the row that the other edit brings into it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            by_view | DELETE FROM $t WHERE abs(g) IN (FROM $t_view) | CREATE OR REPLACE VIEW $t_view AS FROM $t_other WHERE n < 2 | g
+            by_replace | INSERT INTO $t REPLACE WHERE abs(g) IN (FROM $t_view) SELECT 1, 1, 5 | CREATE OR REPLACE VIEW $t_view AS FROM $t_other WHERE n < 2 | g
+            by_table | UPDATE $t SET a = 1 WHERE abs(g) IN (FROM $t_other) | DROP VIEW $t_view; ALTER TABLE $t_other RENAME TO $t_all; CREATE VIEW $t_other AS FROM $t_all WHERE n < 2 | g
+            by_column | DELETE FROM $t WHERE abs(g) < 3 | ALTER TABLE $t RENAME COLUMN g TO h; ALTER TABLE $t RENAME COLUMN a TO g | h
+            """)
+    void aConditionIsNotRunAgainOnceItsNamesMeanOtherwise(String table, String held, String changes, String column)
+            throws SQLException {
+        cluster.createTable(0, table + " (id INT PRIMARY KEY, g INT, a INT) WITH (partitions = 1)");
+        cluster.sql(0, "INSERT INTO %s VALUES (1, 1, 1), (8, 8, 8)".formatted(table));
+        cluster.sql(0, "CREATE TABLE %s_other AS SELECT 1 AS n UNION ALL SELECT 2".formatted(table));
+        cluster.sql(0, "CREATE VIEW %s_view AS FROM %s_other".formatted(table, table));
+        try (Connection connection = begin();
+                Statement statement = connection.createStatement()) {
+            assertThat(statement.executeUpdate(held.replace("$t", table))).isEqualTo(1);
+            changes.replace(';', '\n').lines().forEach(change -> cluster.sql(1, change.replace("$t", table)));
+            cluster.sql(1, "UPDATE %s SET %s = 2 WHERE id = 8".formatted(table, column));
+
+            assertState("40001", connection::commit);
         }
     }
 

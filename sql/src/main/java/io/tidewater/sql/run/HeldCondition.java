@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param others the cuts of the other tables that it has read
  * @param count of the rows that it took
  * @param basis a cut that it is never run before
- * @param requireSameViews fails if a plain view that it names may have another text by now
+ * @param requireSameNames fails if a name may mean another table or view by now
  */
 record HeldCondition(
         TransactionEdits.Services services,
@@ -38,7 +38,7 @@ record HeldCondition(
         List<Cut> others,
         long count,
         @Nullable Cut basis,
-        Runnable requireSameViews) {
+        Runnable requireSameNames) {
     private static final List<Column> PLACE = List.of(Column.POSITION);
 
     /** For a statement that reads its table only for its condition. */
@@ -47,7 +47,7 @@ record HeldCondition(
             TableDefinition table,
             Token read,
             long count,
-            Runnable requireSameViews,
+            Runnable requireSameNames,
             RunningQuery query) {
         return new HeldCondition(
                 services,
@@ -58,11 +58,11 @@ record HeldCondition(
                 read.cuts().stream().filter(cut -> cut.tableId() != table.id()).toList(),
                 count,
                 null,
-                requireSameViews);
+                requireSameNames);
     }
 
     HeldCondition notBefore(Cut read) {
-        return new HeldCondition(services, table, sql, params, now, others, count, read, requireSameViews);
+        return new HeldCondition(services, table, sql, params, now, others, count, read, requireSameNames);
     }
 
     /** About the heap that it takes. */
@@ -80,16 +80,11 @@ record HeldCondition(
 
     /** Whether it would find no other rows at this later cut, given that those it found are still live. */
     boolean findsNoOthersAt(Cut cut, RunningQuery query) {
-        return gives(count, cut, params, this::countRows, query) && hasSameViews();
+        return gives(count, cut, params, this::countRows, query);
     }
 
-    boolean hasSameViews() {
-        try {
-            requireSameViews.run();
-            return true;
-        } catch (TidewaterException _) {
-            return false;
-        }
+    Cut notBeforeBasis(Cut cut) {
+        return basis == null ? cut : cut.join(basis);
     }
 
     /** Whether a count comes out as expected at a later cut of its table, with its own clock and its cuts of the other tables. */
@@ -99,9 +94,8 @@ record HeldCondition(
             List<@Nullable Object> values,
             Function<RunningQuery, Long> counting,
             RunningQuery query) {
-        List<Token> at =
-                List.of(Token.of(Stream.concat(Stream.of(basis == null ? cut : cut.join(basis)), others.stream())
-                        .toList()));
+        List<Token> at = List.of(Token.of(
+                Stream.concat(Stream.of(notBeforeBasis(cut)), others.stream()).toList()));
         QueryRequest request = new QueryRequest(
                 sql,
                 values,

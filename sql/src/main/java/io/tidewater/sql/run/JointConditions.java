@@ -1,6 +1,7 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.sql.SqlDialect;
@@ -92,8 +93,20 @@ final class JointConditions {
             }
         }
         return groups.values().stream()
-                .flatMap(group -> group.stream().gather(Gatherers.windowFixed(MAX_PER_QUERY)))
-                .allMatch(this::takeNoAddedRow);
+                        .flatMap(group -> group.stream().gather(Gatherers.windowFixed(MAX_PER_QUERY)))
+                        .allMatch(this::takeNoAddedRow)
+                && seen.stream().allMatch(this::meansTheSame);
+    }
+
+    /** A condition is run again from its text, which proves nothing if a table, a view or a column in it may be another by now. */
+    private boolean meansTheSame(HeldCondition condition) {
+        try {
+            condition.requireSameNames().run();
+        } catch (TidewaterException _) {
+            return false;
+        }
+        EditJudge judge = condition.services().edits().judge();
+        return judge.hasColumns(condition.table(), condition.notBeforeBasis(cut), query.deadline());
     }
 
     private static boolean canShareFrom(Select rows) {
@@ -106,8 +119,7 @@ final class JointConditions {
             return members.getFirst().condition.findsNoOthersAt(cut, query);
         }
         return findNothing(members)
-                ? members.stream().allMatch(member -> member.condition.hasSameViews())
-                : takeNoAddedRow(members.subList(0, size / 2)) && takeNoAddedRow(members.subList(size / 2, size));
+                || (takeNoAddedRow(members.subList(0, size / 2)) && takeNoAddedRow(members.subList(size / 2, size)));
     }
 
     private boolean findNothing(List<Member> members) {

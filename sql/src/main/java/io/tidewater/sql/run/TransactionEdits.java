@@ -157,6 +157,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
     }
 
     private long add(ParsedCommand command, RunningQuery query) {
+        Runnable requireSameNames = edits.judge().watchNames();
         TableDefinition target = switch (command) {
             case ParsedCommand.Delete delete
             when !delete.erases() -> edits.tableNamed(delete.table(), Access.Right.DELETE, query);
@@ -180,10 +181,10 @@ final class TransactionEdits implements SqlService.HeldEdits {
         }
         Part part = switch (command) {
             case ParsedCommand.Update update ->
-                update(rewrites.sourceOf(update, target, query.sql(), query.deadline()), query);
+                update(rewrites.sourceOf(update, target, query.sql(), query.deadline()), requireSameNames, query);
             case ParsedCommand.Replace replace ->
-                replace(rewrites.partsOf(replace, target, query.sql(), query.deadline()), query);
-            default -> delete((ParsedCommand.Delete) command, target, query);
+                replace(rewrites.partsOf(replace, target, query.sql(), query.deadline()), requireSameNames, query);
+            default -> delete((ParsedCommand.Delete) command, target, requireSameNames, query);
         };
         if (part.count > 0 || part.marked != null) {
             keep(part);
@@ -206,7 +207,8 @@ final class TransactionEdits implements SqlService.HeldEdits {
                 "This transaction has changed rows of %s, so it can %s; commit first", target().name(), what);
     }
 
-    private Part delete(ParsedCommand.Delete delete, TableDefinition target, RunningQuery query) {
+    private Part delete(
+            ParsedCommand.Delete delete, TableDefinition target, Runnable requireSameNames, RunningQuery query) {
         Deletes.Begun begun = deletes.beginHeld(delete, target, query);
         if (!parts.isEmpty() && begun.plan().readsOwnTable()) {
             throw refusal("neither delete from another table nor read that one");
@@ -228,16 +230,17 @@ final class TransactionEdits implements SqlService.HeldEdits {
                 List.of(),
                 Set.of(),
                 false,
-                scansOf(begun, count, query),
+                scansOf(begun, count, requireSameNames, query),
                 List.of());
     }
 
-    private List<EditReading.Scan> scansOf(Deletes.Begun begun, long count, RunningQuery query) {
+    private List<EditReading.Scan> scansOf(
+            Deletes.Begun begun, long count, Runnable requireSameNames, RunningQuery query) {
         return EditReading.Scan.of(
                 begun.scans().get(),
                 begun.plan().readsOwnTable()
                         ? null
-                        : HeldCondition.of(services, begun.table(), begun.at(), count, () -> {}, query));
+                        : HeldCondition.of(services, begun.table(), begun.at(), count, requireSameNames, query));
     }
 
     /** Gives the rows that meet the condition while the reader wants more, notes their keys, and counts them. */
@@ -259,29 +262,22 @@ final class TransactionEdits implements SqlService.HeldEdits {
         return count[0];
     }
 
-    private Part update(UpdateSource update, RunningQuery query) {
+    private Part update(UpdateSource update, Runnable requireSameNames, RunningQuery query) {
         TableDefinition target = update.table();
         List<Column> columns = target.schema().columns();
         List<Column> withPlaces =
                 Stream.concat(columns.stream(), PLACES.stream()).toList();
         Query select = update.selecting(withPlaces);
-        Runnable requireSameNames = edits.judge().watchNames();
         if (!parts.isEmpty()) {
             requireUnseen(update, select, query);
         }
         return deletes.asPartOf(query, query.request().at(), part -> {
             Inserts.Source source = services.inserts.plan(select, 0, target, withPlaces, part);
             List<List<ColumnFilter>> scans = EditReading.scansOf(source.planned(), target.id());
-            List<String> named = namesIn(select, query);
-            boolean readsAgain = readsOwnTableAgain(named, target);
+            boolean readsAgain = readsOwnTableAgain(namesIn(select, query), target);
             if (readsAgain && !parts.isEmpty()) {
                 throw readAgain();
             }
-            Runnable requireSameViews = named.stream()
-                            .flatMap(name -> services.names.findKnown(name).stream())
-                            .anyMatch(entry -> entry.kind() == ParsedCommand.ObjectKind.PLAIN_VIEW)
-                    ? requireSameNames
-                    : () -> {};
             PositionSet.Builder old = new PositionSet.Builder();
             List<ColumnBatch> rows = gather(source, batch -> {
                 ColumnBatch places = NewRows.copy(batch, PLACES).build();
@@ -315,7 +311,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
                                             target,
                                             snapshot.token(),
                                             checked.count(),
-                                            requireSameViews,
+                                            requireSameNames,
                                             query)),
                     part.tables());
         });
@@ -389,7 +385,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
         return refusal("not change one of those again");
     }
 
-    private Part replace(Rewrites.Replacing replace, RunningQuery query) {
+    private Part replace(Rewrites.Replacing replace, Runnable requireSameNames, RunningQuery query) {
         TableDefinition target = replace.table();
         Rewrites.Bound bound = rewrites.bind(replace, query.request().at(), query);
         Deletes.Begun begun = bound.begun();
@@ -407,7 +403,7 @@ final class TransactionEdits implements SqlService.HeldEdits {
             unreplaced.add(batch);
             return unreplaced.hasPositions();
         });
-        scans.addAll(scansOf(begun, count, query));
+        scans.addAll(scansOf(begun, count, requireSameNames, query));
         return new Part(
                 Deletes.rowsOf(begun),
                 checked.count(),
