@@ -23,6 +23,7 @@ A rebuild that inserts rows before it loads needs `--again`.
 
 **Left open.** Rows that are copied in after the first load are not known, and a copy that is made by exporting and importing counts as new for `load s3://`.
 Once a table has met a name, other files of that name are looked up by value, as in any table. Without the read right, a longer file that has grown since 0.5.0 loaded it is doubled, as in 0.6.0.
+A second tester (a model) showed that `--again` doubles a file in an exact copy, as in 0.6.0, though the manual called it safe to repeat. The first fix had skipped it, and `RepeatedLoadTest` no longer asserts that.
 CREATE TABLE AS needs a new producer ID each night, since its retry has the same bytes.
 
 **Test.** `RepeatedLoadTest`, `test_copy.py`, `test_load_without_reading.py` and `test_renamed_table.py`.

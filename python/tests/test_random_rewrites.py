@@ -196,6 +196,14 @@ def test_expected_failure_of_a_parameter_that_begins_a_list_four_times(
     assert [each.execute(sql, {"a": Decimal("0.1")}).fetchall() for each in (postgres, port)] == [[(1,)], []]
 
 
+def test_expected_failure_of_a_string_in_a_pair_beside_two_floats(
+    postgres: psycopg.Connection, port: psycopg.Connection
+) -> None:
+    """A known issue: the string does not take each pair's type in turn."""
+    sql = "SELECT id FROM (VALUES (2, 0.3::real, 0.3::float8)) t (id, r, f) WHERE ('0.3', id) IN ((r, 1), (f, 2))"
+    assert [each.execute(sql).fetchall() for each in (postgres, port)] == [[(2,)], []]
+
+
 def test_expected_failure_of_a_subquery_in_a_branch(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
     """A known issue: DuckDB computes the left side of such an IN for every row, also for those of another branch."""
     sql = "SELECT count(CASE WHEN n <> 0 THEN 12 / n IN (SELECT n FROM rw_other) END) FROM rw_rows"
