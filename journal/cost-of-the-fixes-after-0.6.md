@@ -28,3 +28,4 @@ The fixes were timed only together, and long bursts were not run. `eabeb033` lac
 Independent testers (models) were each given some of the fixes for about half an hour, with 0.6.0 to compare. The first three found 14 regressions that the fixes' own tests had passed.
 Among them were a `load` that skipped a file in silence, three false answers to status calls, a leak through a view's barrier, and DELETEs that took other rows than PostgreSQL's.
 Most came from the parts of a fix that went beyond the bug's own scene: guessing what a status call is about, taking any table under a reused name for a copy, and guarding the branches of a CASE.
+Three more testers found no further regression in their parts, apart from a slower failover from a leader that cannot receive large packets. They did find four bugs that 0.6.0 has too.

@@ -107,7 +107,8 @@ final class EditJudge {
     /** Whether the table has this definition's columns, both at the cut and now. */
     boolean hasColumns(TableDefinition table, Cut cut, Deadline deadline) {
         List<Column> columns = table.schema().columns();
-        return columnsAt(table, cut, deadline).equals(columns)
+        // An older definition lacks the versions of later edits, and would be fetched anew for each call.
+        return columnsAt(definitionOf(table), cut, deadline).equals(columns)
                 && definitionOf(table).schema().columns().equals(columns);
     }
 
