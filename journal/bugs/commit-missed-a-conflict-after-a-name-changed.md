@@ -14,3 +14,5 @@ The check first made a COMMIT of 800 statements take 3.3 to 4.1 s, against 0.6 t
 Each condition held a definition from before the other edit, so looking up the cut's columns asked for a new one each time. With the node's present definition, both builds took 0.7 s (one pair). No test guards that time.
 
 **Test.** `SerialEditsTest.aConditionIsNotRunAgainOnceItsNamesMeanOtherwise`. All four forms failed before the fix.
+
+Another case of that class, `withoutAKeyNoCopyOutlivesAnEraseOrAFloor`, failed once meanwhile with a retryable error. By reading, the scrub of its first ERASE had condemned the files of a later statement, whose protecting turn the test takes away. Waiting for `erased` in between took about a minute, so its second scene now has a table of its own.

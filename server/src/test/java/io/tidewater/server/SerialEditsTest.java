@@ -418,14 +418,18 @@ class SerialEditsTest {
                 .ok();
         assertThat(rows("SELECT id FROM plain WHERE r = 0")).containsExactly("[0]", "[1]");
 
+        // A stopped statement has no turn here, so the scrub of an ERASE in its table could condemn its files.
+        createWithRows("aged", Keys.NONE);
+        cluster.sql(1, restating("aged", "r = 0"));
+        cluster.sql(1, "DELETE FROM aged WHERE id = 2");
         try (Connection connection = begin();
                 Statement statement = connection.createStatement()) {
-            statement.executeUpdate(restating("plain", "r = 0"));
-            around(Stop.BEFORE_ITS_COMMIT, Map.of("sql", restating("plain", "id = 0")), () -> expire("plain"))
+            statement.executeUpdate(restating("aged", "r = 0"));
+            around(Stop.BEFORE_ITS_COMMIT, Map.of("sql", restating("aged", "id = 0")), () -> expire("aged"))
                     .ok();
             assertState("40001", connection::commit);
         }
-        assertThat(rows("SELECT id FROM plain WHERE r = 0")).containsExactly("[1]");
+        assertThat(rows("SELECT id FROM aged WHERE r = 0")).containsExactly("[1]");
     }
 
     @Test
