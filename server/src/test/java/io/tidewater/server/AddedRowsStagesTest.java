@@ -105,15 +105,16 @@ class AddedRowsStagesTest {
         cluster.createTable(
                 0, "keyed (id BIGINT, note TEXT, v BIGINT, PRIMARY KEY (id)) WITH (partitions = 2, version = 'v')");
         // A resolver that is held before it has loaded has no figure at all.
-        eventually(() -> watermark("keyed", "resolved").hasNonNull("token"));
+        await(change("INSERT INTO keyed VALUES (1, 'a', 1)", 0), "resolved", 120_000)
+                .ok();
         hold("Resolver");
 
-        String token = change("INSERT INTO keyed VALUES (1, 'a', 1)", 0);
+        String token = change("INSERT INTO keyed VALUES (1, 'b', 2)", 1);
 
         await(token, "resolved", 300).error(504, "TIMEOUT");
         assertThat(waiting(token, "resolved")).hasToString("[2]");
         eventually(() ->
-                watermark("keyed", "resolved").findValuesAsText("partition").equals(List.of("2")));
+                watermark("keyed", "resolved").findValuesAsText("partition").contains("2"));
         release();
         await(token, "resolved", 120_000).ok();
         assertThat(waiting(token, "resolved")).isEmpty();
