@@ -189,6 +189,15 @@ public final class StageService implements DerivedStages, AutoCloseable {
     }
 
     @Override
+    public double fill(long tableId) {
+        double fill = 0;
+        for (Derivation stage : stagesOf(tableId).values()) {
+            fill = Math.max(fill, stage.fill());
+        }
+        return fill;
+    }
+
+    @Override
     public Map<Long, Added> addedRowsHere(long tableId) {
         Map<Long, Added> byStage = new HashMap<>();
         stagesOf(tableId).forEach((id, stage) -> stage.addedRows().ifPresent(added -> byStage.put(id, added)));

@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 
@@ -169,6 +170,11 @@ public final class LogPart implements AutoCloseable {
     /** Makes compaction debt count in admission. By table ID, the source gives the files that wait; it must not block. */
     public void watchCompaction(LongToIntFunction unmergedFiles) {
         world.watchCompaction(unmergedFiles);
+    }
+
+    /** The same for the work that waits for a table's views and indexes, as a share of its budget. */
+    public void watchStages(LongToDoubleFunction fill) {
+        world.watchStages(fill);
     }
 
     /** See {@link LogNode#retireFiles}. It blocks for a moment. */

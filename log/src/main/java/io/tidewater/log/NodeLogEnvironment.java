@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class NodeLogEnvironment implements LogEnvironment {
     private final List<LongConsumer> progressListeners = new CopyOnWriteArrayList<>();
 
     private volatile LongToIntFunction unmergedFiles = _ -> 0;
+    private volatile LongToDoubleFunction stageFill = _ -> 0;
 
     NodeLogEnvironment(
             Peers peers,
@@ -61,6 +63,10 @@ final class NodeLogEnvironment implements LogEnvironment {
 
     void watchCompaction(LongToIntFunction source) {
         unmergedFiles = source;
+    }
+
+    void watchStages(LongToDoubleFunction source) {
+        stageFill = source;
     }
 
     void onProgress(LongConsumer listener) {
@@ -145,6 +151,11 @@ final class NodeLogEnvironment implements LogEnvironment {
     @Override
     public int unmergedFiles(long tableId) {
         return unmergedFiles.applyAsInt(tableId);
+    }
+
+    @Override
+    public double stageFill(long tableId) {
+        return stageFill.applyAsDouble(tableId);
     }
 
     @Override

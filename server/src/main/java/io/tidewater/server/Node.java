@@ -280,6 +280,7 @@ public final class Node implements AutoCloseable {
                 store::isKnownDown);
         Stages stages = new Stages(context, interposer.clusterForEdits(cluster), tables, router, sources, timer);
         laterStages.complete(stages);
+        log.watchStages(query.derivedStages()::fill);
         lake.useCuts(stages);
         FairLogs fairLogs = own(new FairLogs(context, log.logs(), producers.start(background, timer)));
         WriteGateway writes =

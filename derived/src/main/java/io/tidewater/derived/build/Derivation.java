@@ -63,6 +63,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     /** A read needs no turn for this share of the hot rows that it may take. */
     private static final int FREE_TAIL_DIVISOR = 16;
 
+    /** A search leaves rows to the stage if that would take longer than this for them. */
+    private static final long DEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private record OwnPieces(long manifestVersion, List<Manifest.Entry> pieces) {}
 
     private record LayerKeys(List<Layer> layers, Set<String> keys) {}
@@ -81,6 +84,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final SlicePatcher slicePatcher;
     private final Bequest bequest;
     private final CatchUp catchUp;
+    private final LiveBuilder live;
     private final PieceMaintenance maintenance;
     private final SliceRuns runs;
     private final SliceFolder sliceFolder;
@@ -157,7 +161,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
         HistoricalRows history = new HistoricalRows(kind, maker, parts);
         this.catchUp = new CatchUp(state, maker, history, kind, this);
-        LiveBuilder live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
+        this.live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
         this.maintenance = new PieceMaintenance(id, kind, shared, state, maker, history, this::commit);
         this.slicing = workers.slicing;
         this.sliceMaker = new SliceMaker(kind, maker, shared, () -> isClosed);
@@ -307,21 +311,35 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
                 onAdvance.run();
             }
             marks.add(replicated);
+            marks.weigh(live::rowsUpTo);
             following.wake();
         }
         return Task.SLEEP;
     }
 
+    /** See {@link DerivedStages#fill}. */
+    public double fill() {
+        double fill = marks.fill();
+        return fill > 0 && following.error().isEmpty() ? fill : 0;
+    }
+
     /**
      * If the stage is some steps behind these ranges, or is filling a new gap in them, waits for it. Otherwise every read
      * would do the same work for itself, with the CPU that the stage needs.
+     *
+     * @param isDivisible whether the read can use a piece that passes its cut
      */
-    public void awaitSteps(PositionRanges tail, long[] cut, Deadline deadline) {
+    public void awaitSteps(PositionRanges tail, long[] cut, boolean isDivisible, Deadline deadline) {
         try {
             if (!state.isProven(tail, cut)) {
                 state.awaitProof(tail, deadline.atMostMillis(BRIEF_MILLIS));
             }
-            if (marks.size() > 1 && following.error().isEmpty() && !tail.liesWithin(state.reached())) {
+            if (isDivisible) {
+                if (!tail.isEmpty() && isLeftToSteps(cut)) {
+                    waits.increment();
+                    marks.awaitWhile(() -> isLeftToSteps(cut), deadline);
+                }
+            } else if (marks.size() > 1 && following.error().isEmpty() && !tail.liesWithin(state.reached())) {
                 waits.increment();
                 marks.awaitAllButNewest(deadline);
             }
@@ -339,6 +357,14 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             Thread.currentThread().interrupt();
             throw TidewaterException.from(e);
         }
+    }
+
+    /** One step serves all reads, so none does much of a step's work for itself. */
+    private boolean isLeftToSteps(long[] cut) {
+        long rows = live.rowsUpTo(cut);
+        long fewRows = kind.limits().tailRows() / (marks.size() > 1 ? FREE_TAIL_DIVISOR : 1);
+        return (rows > fewRows || marks.nanosFor(rows) > DEAR_NANOS)
+                && following.error().isEmpty();
     }
 
     /** Whether one read may scan these ranges at little cost. Those that span a change of leader count as large. */

@@ -243,7 +243,7 @@ public final class DerivationState {
     /** The rows since the last mark that nothing covers. A partition's earlier rows, and those of other epochs, are a gap. */
     synchronized PositionRanges slice(long[] mark) {
         PositionRanges.Builder slice = new PositionRanges.Builder();
-        for (int partition = 0; partition < mark.length; partition++) {
+        for (int partition = 0; partition < Math.min(mark.length, passed.length); partition++) {
             if (led.leads(partition) && Position.epoch(passed[partition]) == Position.epoch(mark[partition])) {
                 slice.add(partition, passed[partition], mark[partition]);
             }

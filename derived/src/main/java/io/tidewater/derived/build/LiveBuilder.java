@@ -33,17 +33,29 @@ final class LiveBuilder implements Task.Step {
         this.onGaps = onGaps;
     }
 
+    /** How many rows up to these positions steps have yet to take. */
+    long rowsUpTo(long[] positions) {
+        return CatchUpRanges.rowsAtLeast(state.slice(positions).onlyPartitions(catchUp::wantsNewRows));
+    }
+
     @Override
     public long run() throws IOException {
+        long againMillis = step();
+        marks.weigh(this::rowsUpTo);
+        return againMillis;
+    }
+
+    private long step() throws IOException {
         long[] mark = marks.oldest();
         if (mark == null) {
             return Task.SLEEP;
         }
         Piece piece = maker.buildFromHotTier(state.slice(mark).onlyPartitions(catchUp::wantsNewRows));
         if (piece != null) {
+            long rows = CatchUpRanges.rowsAtLeast(piece.ranges());
             append.accept(piece);
-            if (!state.slice(mark).onlyPartitions(catchUp::wantsNewRows).isEmpty()) {
-                marks.noteProgress();
+            marks.noteProgress(rows);
+            if (rowsUpTo(mark) > 0) {
                 return 0;
             }
         }

@@ -4,6 +4,8 @@ import io.tidewater.core.Deadline;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +18,22 @@ final class StepTargets {
     /** Beyond this many, each new mark replaces the newest, whose slice therefore grows. */
     private static final int MAX_MARKS = 512;
 
-    private final Deque<long[]> marks = new ArrayDeque<>();
+    /** A step of long texts can take seconds on a full node. After this long without one, nothing waits for the stage. */
+    private static final long HUNG_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** How long a read waits for a mark that is due. */
+    private static final long NEXT_MARK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private record Mark(long[] positions, long atNanos) {}
+
+    private record Fill(double share, long untilNanos) {}
+
+    private final Deque<Mark> marks = new ArrayDeque<>();
+    private final StepPace pace = new StepPace();
     private final long stuckNanos;
     private long passed;
     private long progressNanos;
+    private volatile Fill fill = new Fill(0, 0);
 
     /** @param stuckNanos nobody waits for a stage that has made no progress for this long */
     StepTargets(long stuckNanos) {
@@ -32,25 +46,64 @@ final class StepTargets {
         } else if (marks.size() == MAX_MARKS) {
             marks.removeLast();
         }
-        marks.add(replicated);
+        marks.add(new Mark(replicated, System.nanoTime()));
     }
 
     synchronized long @Nullable [] oldest() {
-        return marks.peekFirst();
+        return marks.isEmpty() ? null : marks.getFirst().positions;
     }
 
     synchronized int size() {
         return marks.size();
     }
 
-    synchronized void noteProgress() {
-        progressNanos = System.nanoTime();
+    /** A piece has been made of so many rows. */
+    synchronized void noteProgress(long rows) {
+        long now = System.nanoTime();
+        pace.noteStep(rows, now - progressNanos);
+        progressNanos = now;
+        notifyAll();
+    }
+
+    /** How long the stage would take for so many rows. */
+    synchronized long nanosFor(long rows) {
+        return pace.nanosFor(rows);
+    }
+
+    /** @param rowsUpTo how many rows the stage has yet to take in, up to a mark */
+    synchronized void weigh(ToLongFunction<long[]> rowsUpTo) {
+        double share = marks.isEmpty()
+                ? 0
+                : pace.fill(
+                        rowsUpTo.applyAsLong(marks.getLast().positions), System.nanoTime() - marks.getFirst().atNanos);
+        fill = new Fill(share, progressNanos + HUNG_NANOS);
+    }
+
+    /** See {@link StepPace#fill}, as of the last {@link #weigh}. It takes no lock. */
+    double fill() {
+        Fill last = fill;
+        return last.share > 0 && System.nanoTime() - last.untilNanos < 0 ? last.share : 0;
+    }
+
+    /** Returns when steps have ended the need, when none follows, or at the deadline. */
+    synchronized void awaitWhile(BooleanSupplier isNeeded, Deadline deadline) throws InterruptedException {
+        long idleAtNanos = System.nanoTime() + NEXT_MARK_NANOS;
+        while (isNeeded.getAsBoolean()) {
+            long now = System.nanoTime();
+            long endNanos = marks.isEmpty() ? idleAtNanos : progressNanos + HUNG_NANOS;
+            long leftNanos = Math.min(deadline.nanos() - now, endNanos - now);
+            if (leftNanos <= 0) {
+                return;
+            }
+            // A step that fails tells nobody.
+            TimeUnit.NANOSECONDS.timedWait(this, Math.min(leftNanos, NEXT_MARK_NANOS));
+        }
     }
 
     synchronized void passOldest() {
         marks.removeFirst();
         passed++;
-        noteProgress();
+        progressNanos = System.nanoTime();
         notifyAll();
     }
 

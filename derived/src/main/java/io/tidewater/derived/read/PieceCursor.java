@@ -116,7 +116,7 @@ final class PieceCursor implements AutoCloseable {
 
     /** Chooses the pieces and reads the first page. */
     synchronized ReadProtocol.Opened begin(long cursorId) {
-        stage.awaitSteps(share.tail(), ends, deadline.atMostMillis(plan.timeoutMillis() / 2));
+        stage.awaitSteps(share.tail(), ends, divisible, deadline.atMostMillis(plan.timeoutMillis() / 2));
         ReadProtocol.Opened chosen;
         try (FallbackBudget.Turn _ = stage.takeTurn(share.tail(), deadline)) {
             chosen = choose();

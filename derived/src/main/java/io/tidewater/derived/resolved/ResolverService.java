@@ -140,6 +140,11 @@ public final class ResolverService implements DerivedStages, AutoCloseable {
     }
 
     @Override
+    public double fill(long tableId) {
+        return views.fill(tableId);
+    }
+
+    @Override
     public Map<Long, Added> addedRowsHere(long tableId) {
         return views.addedRowsHere(tableId);
     }

@@ -45,6 +45,27 @@ class StepTargetsTest {
     }
 
     @Test
+    void aSearchWaitsThroughALongStepAndForTheNewestMarkToo() throws InterruptedException {
+        StepTargets marks = withThree(0);
+        CompletableFuture<Integer> leftAfterWait = new CompletableFuture<>();
+        Thread reader = Thread.ofPlatform().start(() -> {
+            try {
+                marks.awaitWhile(() -> marks.size() > 0, deadline);
+                leftAfterWait.complete(marks.size());
+            } catch (InterruptedException e) {
+                leftAfterWait.completeExceptionally(e);
+            }
+        });
+        while (reader.isAlive() && reader.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+        LongStream.range(0, 3).forEach(_ -> marks.passOldest());
+
+        reader.join();
+        assertThat(leftAfterWait).isCompletedWithValue(0);
+    }
+
+    @Test
     void aLongBacklogKeepsFewMarksAndEndsAtTheNewest() {
         StepTargets marks = new StepTargets(0);
         LongStream.rangeClosed(1, 10_000).forEach(position -> marks.add(new long[] {position}));

@@ -14,6 +14,9 @@ final class LocalTable {
     /** The share of its budget for files that wait for compaction that is in use. */
     double compactionFill;
 
+    /** The same for the new rows that wait here for the slowest of its views and indexes. */
+    double stageFill;
+
     LocalTable(long id, List<Assignment> assignments) {
         this.id = id;
         this.assignments = assignments;

@@ -47,6 +47,9 @@ public interface LogEnvironment {
     /** How many of a table's files wait for compaction. */
     int unmergedFiles(long tableId);
 
+    /** See {@link io.tidewater.spi.stage.DerivedStages#fill}. */
+    double stageFill(long tableId);
+
     /** See {@link io.tidewater.spi.log.HotTier#onProgress}. */
     void progressed(long tableId);
 }

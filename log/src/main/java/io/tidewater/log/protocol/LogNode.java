@@ -383,9 +383,11 @@ public final class LogNode {
             context.wal().tick(now, context.limits().residentBytes());
             double maxFiles = (double) context.limits().unmergedFiles()
                     * partitions.state().members().size();
-            partitions
-                    .tables()
-                    .forEach(table -> table.compactionFill = context.world().unmergedFiles(table.id) / maxFiles);
+            partitions.tables().forEach(table -> {
+                table.compactionFill = context.world().unmergedFiles(table.id) / maxFiles;
+                table.stageFill =
+                        context.world().storeKnownDown() ? 0 : context.world().stageFill(table.id);
+            });
         }
         reportCaughtUp();
     }

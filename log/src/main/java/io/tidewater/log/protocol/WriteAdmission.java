@@ -36,6 +36,9 @@ final class WriteAdmission {
     private static final long MIN_HINT_MILLIS = 20;
     private static final long MAX_HINT_MILLIS = 5_000;
 
+    /** Well under the work that a stage has when it refuses, so that it never runs out. */
+    private static final long STAGE_HINT_MILLIS = 500;
+
     private enum Cause {
         NO_QUORUM(ErrorCode.UNAVAILABLE, "it cannot reach a quorum of the partition's replicas"),
         STORE_DOWN(ErrorCode.UNAVAILABLE, "the object store is down, so the write could not become durable"),
@@ -43,6 +46,7 @@ final class WriteAdmission {
         BACKLOG(ErrorCode.OVERLOADED, "too many rows are waiting for the object store (hot.max_bytes)"),
         FOLLOWERS(ErrorCode.OVERLOADED, "the partition's other replicas have no room"),
         COMPACTION(ErrorCode.OVERLOADED, "too many of the table's files are waiting for compaction"),
+        STAGE(ErrorCode.OVERLOADED, "a view or search index of the table is seconds behind"),
         REPLICATION(ErrorCode.OVERLOADED, "too many rows are waiting to be replicated");
 
         final ErrorCode code;
@@ -102,7 +106,8 @@ final class WriteAdmission {
         double unreplicated = replicationFill()
                 + Math.min(0.5, (double) bytes / context.limits().unreplicatedBytes());
         double compaction = table.compactionFill;
-        if (Math.max(Math.max(own, followers), Math.max(unreplicated, compaction)) > SHARED) {
+        double derived = Math.max(compaction, table.stageFill);
+        if (Math.max(Math.max(own, followers), Math.max(unreplicated, derived)) > SHARED) {
             double allowed = context.shares().allowedFill(producer, !producer.equals(leadership.unnamed), table, bytes);
             if (own > allowed || followers > allowed) {
                 Cause cause = own > allowed ? Cause.BACKLOG : Cause.FOLLOWERS;
@@ -110,6 +115,9 @@ final class WriteAdmission {
             }
             if (compaction > allowed) {
                 return refuse(Cause.COMPACTION, MAX_HINT_MILLIS);
+            }
+            if (table.stageFill > allowed) {
+                return refuse(Cause.STAGE, STAGE_HINT_MILLIS);
             }
             if (unreplicated > allowed) {
                 return refuse(Cause.REPLICATION, 2 * MIN_HINT_MILLIS);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Problem;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.sim.Requests.Reply;
@@ -176,6 +177,20 @@ class BudgetTest {
         scene.settle();
         scene.lake.down = false;
         scene.until(() -> replies.getLast().problem() == null);
+    }
+
+    @Test
+    void aStageThatIsBehindGivesRefusalsUnlessTheStoreIsDown() {
+        Scene scene = new Scene(1);
+        scene.world.nodes.forEach(node -> node.stageFill = 1.1);
+        scene.scheduler.runFor(300);
+        Problem refusal = scene.write(0, 1, Level.REPLICATED).problem();
+        assertThat(refusal.message()).contains("view or search index");
+        assertThat(refusal.retryAfterMillis()).isPositive();
+
+        scene.lake.down = true;
+        scene.scheduler.runFor(300);
+        assertThat(scene.write(0, 1, Level.REPLICATED).problem()).isNull();
     }
 
     @Test

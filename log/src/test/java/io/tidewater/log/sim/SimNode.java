@@ -22,6 +22,7 @@ public final class SimNode {
     public final SimDisk disk;
 
     int reconnects;
+    public double stageFill;
 
     private final World world;
     private final Scheduler scheduler;
@@ -251,6 +252,11 @@ public final class SimNode {
         @Override
         public int unmergedFiles(long tableId) {
             return world.lake.unmergedFiles(tableId);
+        }
+
+        @Override
+        public double stageFill(long tableId) {
+            return stageFill;
         }
 
         @Override

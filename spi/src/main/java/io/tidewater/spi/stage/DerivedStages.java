@@ -52,6 +52,12 @@ public interface DerivedStages {
         return CompletableFuture.completedFuture(Integer.MAX_VALUE);
     }
 
+    /**
+     * How much of its budget the table's slowest view or index has used here, with new rows that it has yet to take in. Writes are
+     * refused by this, so it is 0 for one that fails or is stuck, and history does not count. It takes no lock.
+     */
+    double fill(long tableId);
+
     /** Hears a table's ID when one of its views or indexes has advanced. It must not block. */
     void onProgress(LongConsumer listener);
 
