@@ -43,12 +43,14 @@ class FirstEpochsTest extends ClusterFixture {
     @Test
     void aRecordThatIsOlderThanItsTablesLeadsAboveTheirIncarnationAndEpochs() throws IOException {
         startWithTable();
-        int issuedSince = nodes.record().epochCeiling() + 1;
+        // A new cluster's ceiling is as many epochs as any record lets it issue.
+        int headroom = nodes.record().epochCeiling();
+        int issuedSince = headroom + 1;
         nodes.catalog.highestEpoch = issuedSince;
 
         int first = goOnFrom(nodes.store.get(RECORD, soon()).orElseThrow().bytes());
 
-        assertThat(first).isGreaterThan(issuedSince + 10_000);
+        assertThat(first).isGreaterThan(issuedSince + headroom);
         assertThat(nodes.record().incarnation()).isEqualTo(3);
         // Nothing says which history wrote those tables, so none is refused for their rows.
         assertThat(history().shares(5, Position.of(issuedSince, 1))).isTrue();

@@ -28,6 +28,7 @@ class RestoreTest extends ClusterFixture {
         get(nodes.cluster("n1").dropTable(12, 1, soon()));
         TablePlacement before = nodes.current().table(11);
         loseAllDisks();
+        int ceiling = nodes.record().epochCeiling();
         nodes.store.setDown(true);
 
         nodes.start(VOTERS);
@@ -41,7 +42,7 @@ class RestoreTest extends ClusterFixture {
         assertThat(after.tables()).containsOnlyKeys(11L);
         assertThat(after.table(11).definition()).isEqualTo(altered);
         assertThat(after.table(11).committerTerm()).isGreaterThan(before.committerTerm());
-        assertThat(Tables.assignments(after)).allMatch(assignment -> assignment.epoch() > 10_000);
+        assertThat(Tables.assignments(after)).allMatch(assignment -> assignment.epoch() > ceiling);
         assertThat(nodes.part("n1").credentials()).isEqualTo(Map.of("key", "hash"));
     }
 
