@@ -70,7 +70,10 @@ public final class Steering {
         sums.forEach((name, times) -> json.putObject(name)
                 .put("count", times.getTotalCount())
                 .put("within_1s", times.getCountBetweenValues(0, PROMPT_MICROS))
-                .put("p99_ms", times.getValueAtPercentile(99) / 1e3));
+                .put("p50_ms", times.getValueAtPercentile(50) / 1e3)
+                .put("p90_ms", times.getValueAtPercentile(90) / 1e3)
+                .put("p99_ms", times.getValueAtPercentile(99) / 1e3)
+                .put("max_ms", times.getMaxValue() / 1e3));
         return json;
     }
 }
