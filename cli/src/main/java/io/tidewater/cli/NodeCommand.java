@@ -4,7 +4,7 @@ import io.tidewater.cli.output.TextTable;
 import io.tidewater.server.HeapToucher;
 import io.tidewater.server.Node;
 import io.tidewater.server.NodeRuns;
-import io.tidewater.server.RealTimeThreads;
+import io.tidewater.server.ThreadPriorities;
 import io.tidewater.spi.node.Setting;
 import java.io.IOException;
 import java.util.Comparator;
@@ -38,7 +38,7 @@ final class NodeCommand extends Subcommand {
         }
         Map<String, String> settings = given.values();
         NodeRuns node = NodeRuns.start(settings);
-        RealTimeThreads.start(settings);
+        ThreadPriorities.start(settings);
         HeapToucher.start();
         node.whenFailed().thenAccept(cause -> {
             LoggerFactory.getLogger(NodeCommand.class).error("The node cannot go on", cause);

@@ -43,7 +43,7 @@ final class NodeSettings {
     static final Setting<Boolean> REAL_TIME = Setting.flag(
             "node.real_time",
             true,
-            "Whether the threads of writes, short reads and heartbeats get real-time priority while they mostly sleep, if Linux allows it");
+            "Whether the threads of writes, short reads and heartbeats go before background work, as far as Linux allows it");
 
     static final Setting<Integer> DIRECT_NODES = Setting.count(
             "query.direct_nodes",
