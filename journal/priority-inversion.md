@@ -1,6 +1,6 @@
 # Real-time threads can freeze a small machine
 
-**The fix is not yet confirmed on running nodes.** A developer (a model) found the fault.
+A developer (a model) found the fault. The first fix was not enough, and [the second](#the-second-fix-no-thread-leaves-the-fair-class) does without real-time threads.
 
 **Problem.** In each of two [runs on 300 nodes](runs-300-nodes.md), one log node that nobody had touched was declared down for a tenth of a second. Its writes stalled for over 1 s.
 
@@ -52,7 +52,7 @@ It follows the compiler's work, so a warm-up shows it soonest. A probe of that k
 | The same, with the other queues | 18 | 4 |
 | Short slices | 0 | 0 |
 
-## The fix
+## The first fix
 
 At most one thread fewer than the node has cores is real-time at once, and the reviewer is not. So whatever they spin for can always run. Heartbeats and the log get the places first. `ThreadPriorityPolicyTest` shows the count.
 
@@ -60,3 +60,44 @@ Keeping them all off one core was only reasoned about: each thread that they sta
 
 On two cores, all threads but one now have only their niceness, which the second table suggests costs some milliseconds at p99. `bench/floods freeze` is the probe, but has [no valid run](runs-floods.md#the-other-scenes).
 Only many machines can show that no sound node is declared down any more.
+
+## The second fix: no thread leaves the fair class
+
+**It froze again.** On [300 nodes](runs-release-clusters.md#the-zone) a leader stood for 3 s while its one real-time thread ran. The first fix had left a core to the others. But since then, two-core nodes had put their compilers and background threads into Linux's idle class while they had room.
+A thread of that class loses its core to any thread that wakes, and gets a weight of 3 against 71,755. If it is the compiler, and has just barred a method's old code, every caller of that method spins until it runs again.
+
+A small program showed this. On two cores, four threads at niceness -19 call eight small methods for a moment and sleep for 60 µs. Every 2 ms one method is replaced by a new class, so the compilers are always barring old code. Each run took 30 s, on a shared machine.
+
+| The compilers have | One caller is real-time | Runs | Stalls over 100 ms | The longest |
+|---|---|---|---|---|
+| The idle class | No | 2 | 10 and 10 | **27 s** and 1.1 s |
+| The idle class | Yes | 2 | 0 | |
+| Niceness -10 | No | 1 | 0 | |
+| Niceness -10 | Yes | 1 | 0 | |
+
+My first try replaced a method every 10 ms, and showed nothing in 12 s. **I had expected the real-time thread to be needed, and the stalls came only without it.** I do not know why. A node was in both states by turns, since a thread lost its real time whenever it was busy.
+So the idle class is shown to freeze a JVM, and it is not shown that this was what froze that leader. Both classes were removed, and `ThreadPriorityPolicy` and `SpareTime` with them.
+
+What they had bought was that a thread which wakes does not wait for another's slice. Since Linux 6.12 a short slice buys that too, and needs no rights. Another small program passed a message through four threads every 2 ms, on two cores with three background threads and other people's compilers.
+
+| p99 of the passage in three runs, ms | |
+|---|---|
+| No priorities | 9.2; 7.7; 19.4 |
+| As it was: niceness -19, one thread real-time, the background idle | 7.6; 11.5; 6.2 |
+| Niceness -19 | 6.6; 7.4; 7.7 |
+| A slice of 0.3 ms | 2.7; 3.9; 6.8 |
+| **Both** | 1.2; 12.0; 4.4 |
+
+Those runs are noisy, and only say that slices are no worse. [The first trial of slices](#short-slices-on-real-machines) had cost 16 ms at p99 on 300 nodes, which is the price that we risk.
+
+### Shares on a full node
+
+One-core nodes had no priorities at all, and now have them. The surge on 15 one-core nodes, with a ring that stood still, then showed what the old shares do to a full node. Each row is one run.
+
+| Shares | Calm write-to-answer p99, worst 5 s | Ack p99 in the surge | Lag of views; of `durable` | Aggregates |
+|---|---|---|---|---|
+| None | 34 to 189 ms | Up to 13 s | Under 1 s; 26 s | Up to 1.4 s |
+| The old ones with slices: requests -19 or -5, compilers, collector and virtual threads -10, seals and steps -5, batched reads 0 | 17 to 149 ms | Up to 3.4 s | **53 s; 61 s** | **Failed** |
+
+The node took rows faster than it could seal them, and batched reads got a third of what they had had. Two-core nodes had those shares, and [at 12M rows a second](runs-release-clusters.md#in-steps-with-120-log-nodes) they failed in just that way.
+So there are now three shares. All work that must keep up has -5, the light threads of requests have -15, and merges and scans have 0.

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * Gives the threads that writes, short reads and heartbeats pass through a short time slice. A write wakes a dozen threads in turn, and
  * Linux may otherwise leave any of them waiting a whole tick behind a seal or the compiler.
  *
- * <p>On a small machine they and the compiler also get larger shares of the time. A cold node that is saturated would otherwise compile
- * so little that it stays cold. See {@code journal/small-machines.md}. The {@link LightThreads} among them get the largest share, since
+ * <p>On a small machine they, the compiler and the work that must keep up with them also get larger shares of the time than merges and
+ * scans. The {@link LightThreads} among them get the largest share, since
  * every read in the cluster waits for each leader's.
  *
  * <p>No thread is made real-time or idle. Any thread of a JVM can spin until another has run, so each must keep a share of a full
@@ -35,16 +35,13 @@ public final class ThreadPriorities {
     private static final Pattern PROMPT = Pattern.compile(
             "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|control|heartbeats)-\\d[-\\d]*)\\s*");
 
-    /** Writes and refusals wait for these too: the thread of HTTP, carriers of virtual threads, timers, the collector and the compilers. */
-    private static final Pattern WAITED_FOR = Pattern.compile(
-            "(http-\\d[-\\d]*|ForkJoinPool-1-|write-queue|stages|ZWorkerYoung.*|ZDriver.*|VM Thread|C[12] CompilerThre\\w*)\\s*");
-
     /**
-     * Every read costs more while seals or steps are behind, so they must not be outnumbered by the threads of reads. Nor must the one
-     * thread that does all the aggregates of recent rows.
+     * Requests wait for these too, or cost more while they are behind. They have the same share as the busy threads that take rows in, so
+     * that a full node takes no more rows than it can seal, derive from and read.
      */
-    private static final Pattern KEEPING_UP = Pattern.compile(
-            "((lake-(seal|hurried)|stage-(mark|step|chain|save)|batch-scan)[-\\d]*|ZWorkerOld.*)\\s*");
+    private static final Pattern NEEDED =
+            Pattern.compile("(http-\\d|ForkJoinPool-1-|write-queue|stages|lake-(seal|hurried)"
+                    + "|stage-(mark|step|chain|save)|batch-|ZWorker|ZDriver|VM Thread|C[12] CompilerThre).*\\s*");
 
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int REVIEWS_PER_SEARCH = 5;
@@ -53,9 +50,8 @@ public final class ThreadPriorities {
     /** With more cores the compiler finds one. */
     private static final int MAX_CROWDED_CORES = 4;
 
-    private static final int WAITED_FOR_NICENESS = -10;
-    private static final int PROMPT_NICENESS = -5;
-    private static final int LIGHT_NICENESS = -19;
+    private static final int NEEDED_NICENESS = -5;
+    private static final int LIGHT_NICENESS = -15;
 
     private static final class Prompt {
         long ranNanos;
@@ -66,7 +62,8 @@ public final class ThreadPriorities {
         double usedCores(Path thread) throws IOException {
             long ranBefore = ranNanos;
             long atBefore = atNanos;
-            ranNanos = Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
+            ranNanos =
+                    Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
             atNanos = System.nanoTime();
             return (double) (ranNanos - ranBefore) / (atNanos - atBefore);
         }
@@ -93,8 +90,7 @@ public final class ThreadPriorities {
 
     private void run() {
         if (Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES) {
-            setsShares = scheduler.set(CALLING_THREAD, LIGHT_NICENESS, USUAL_SLICE)
-                    && scheduler.set(CALLING_THREAD, WAITED_FOR_NICENESS, USUAL_SLICE);
+            setsShares = scheduler.set(CALLING_THREAD, LIGHT_NICENESS, USUAL_SLICE);
             if (!setsShares) {
                 LOG.info("This process may not lower its niceness, so requests take longer while the node is full");
             }
@@ -124,11 +120,9 @@ public final class ThreadPriorities {
             String name = prompt.containsKey(thread) ? "" : Files.readString(thread.resolve("comm"));
             if (PROMPT.matcher(name).matches()) {
                 prompt.computeIfAbsent(thread, _ -> new Prompt()).usedCores(thread);
-                set(thread, PROMPT_NICENESS, PROMPT_SLICE_NANOS);
-            } else if (setsShares && WAITED_FOR.matcher(name).matches()) {
-                set(thread, WAITED_FOR_NICENESS, USUAL_SLICE);
-            } else if (setsShares && KEEPING_UP.matcher(name).matches()) {
-                set(thread, PROMPT_NICENESS, USUAL_SLICE);
+                set(thread, NEEDED_NICENESS, PROMPT_SLICE_NANOS);
+            } else if (setsShares && NEEDED.matcher(name).matches()) {
+                set(thread, NEEDED_NICENESS, USUAL_SLICE);
             }
         } catch (IOException _) {
             // The thread has ended since it was listed.
@@ -148,7 +142,7 @@ public final class ThreadPriorities {
         prompt.forEach((thread, each) -> {
             if (usedCores.containsKey(thread) && each.isLight != light.contains(thread)) {
                 each.isLight = !each.isLight;
-                set(thread, each.isLight ? LIGHT_NICENESS : PROMPT_NICENESS, PROMPT_SLICE_NANOS);
+                set(thread, each.isLight ? LIGHT_NICENESS : NEEDED_NICENESS, PROMPT_SLICE_NANOS);
             }
         });
     }
