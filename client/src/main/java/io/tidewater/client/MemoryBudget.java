@@ -12,8 +12,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The bytes that a client's producers hold. Callers wait for room before they hand over rows, and a finished batch is
  * then counted without waiting. So the limit is passed by at most one batch for each producer or calling thread.
+ *
+ * <p>Producers that hold little have an eighth more, so that a bulk one which has filled the buffer does not stop them.
  */
 final class MemoryBudget {
+    private static final int RESERVE_DIVISOR = 8;
+    private static final int LIGHT_DIVISOR = 256;
+
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
@@ -21,15 +26,16 @@ final class MemoryBudget {
         this.limitBytes = limitBytes;
     }
 
-    void awaitRoom(Duration timeout) {
-        if (usedBytes.get() < limitBytes) {
+    /** @param heldBytes the producer's own count, which only this class changes */
+    void awaitRoom(AtomicLong heldBytes, Duration timeout) {
+        if (hasRoom(heldBytes)) {
             return;
         }
         Blocking.requireOwnThread();
         long endNanos = System.nanoTime() + timeout.toNanos();
         synchronized (this) {
             try {
-                while (usedBytes.get() >= limitBytes) {
+                while (!hasRoom(heldBytes)) {
                     long leftNanos = endNanos - System.nanoTime();
                     if (leftNanos <= 0) {
                         throw refusal(String.format(
@@ -44,16 +50,24 @@ final class MemoryBudget {
         }
     }
 
-    void take(long bytes) {
+    void take(AtomicLong heldBytes, long bytes) {
+        heldBytes.addAndGet(bytes);
         usedBytes.addAndGet(bytes);
     }
 
-    void release(long bytes) {
+    void release(AtomicLong heldBytes, long bytes) {
+        heldBytes.addAndGet(-bytes);
         if (usedBytes.getAndAdd(-bytes) >= limitBytes) {
             synchronized (this) {
                 notifyAll();
             }
         }
+    }
+
+    private boolean hasRoom(AtomicLong heldBytes) {
+        long excessBytes = usedBytes.get() - limitBytes;
+        return excessBytes < 0
+                || (excessBytes < limitBytes / RESERVE_DIVISOR && heldBytes.get() <= limitBytes / LIGHT_DIVISOR);
     }
 
     private static TidewaterException refusal(String message) {

@@ -40,6 +40,9 @@ public final class Producer implements AutoCloseable {
 
     // Guarded by this.
     private @Nullable OpenBatch open;
+    /** What the client's buffer counts of the open batch, which is nothing until that outstays its linger. */
+    private long keptBytes;
+
     private long nextSequence;
     private @Nullable CompletableFuture<WriteAck> lastSafe;
     /** Covers the batches that the ID had when it was opened. */
@@ -84,7 +87,10 @@ public final class Producer implements AutoCloseable {
         return bookmark;
     }
 
-    /** What is left of the retry hint of the latest OVERLOADED, or zero. A source that can pause does so for this long. */
+    /**
+     * For how long a source that can pause should do so, or zero. It is what is left of the retry hint of the latest OVERLOADED,
+     * or by how much the oldest batch is more than a second late, up to 5 s.
+     */
     public Duration retryAfter() {
         return sender.retryAfter();
     }
@@ -95,7 +101,7 @@ public final class Producer implements AutoCloseable {
      * @return the acknowledgment of the batch that the row goes into
      */
     public CompletableFuture<WriteAck> add(@Nullable Object... values) {
-        session.memory().awaitRoom(options.deliveryTimeout());
+        sender.awaitRoom();
         synchronized (this) {
             requireRunning();
             if (open == null) {
@@ -109,6 +115,8 @@ public final class Producer implements AutoCloseable {
                 long sequence = nextSequence;
                 sender.loop()
                         .schedule(() -> endLinger(sequence), options.linger().toNanos(), NANOSECONDS);
+            } else if (keptBytes > 0) {
+                keepOpen(open);
             }
             return acknowledged;
         }
@@ -127,7 +135,7 @@ public final class Producer implements AutoCloseable {
         ColumnBatch stamped = batch.hasStamp()
                 ? batch
                 : batch.unstamped().stamped(table.schema().version());
-        session.memory().awaitRoom(options.deliveryTimeout());
+        sender.awaitRoom();
         synchronized (this) {
             requireRunning();
             sendOpenBatch();
@@ -235,15 +243,29 @@ public final class Producer implements AutoCloseable {
                 .toList());
     }
 
+    /** A batch that would only wait behind others goes on taking rows, so a late leader gets fewer and larger ones. */
     private synchronized void endLinger(long sequence) {
-        if (sequence == nextSequence) {
+        if (sequence != nextSequence || open == null) {
+            return;
+        }
+        if (sender.runAfterBacklog(() -> endLinger(sequence))) {
+            keepOpen(open);
+        } else {
             sendOpenBatch();
         }
+    }
+
+    private void keepOpen(OpenBatch batch) {
+        long bytes = Math.max(1, batch.sizeBytes());
+        sender.takeRoom(bytes - keptBytes);
+        keptBytes = bytes;
     }
 
     private void sendOpenBatch() {
         if (open != null && open.rowCount() > 0) {
             CompletableFuture<WriteAck> acknowledged = open.acknowledged();
+            sender.releaseRoom(keptBytes);
+            keptBytes = 0;
             submit(open.take(), columns, "", acknowledged);
         }
     }

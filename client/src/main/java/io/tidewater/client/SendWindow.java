@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendWindow {
     private static final long SILENCE_NANOS = MILLISECONDS.toNanos(200);
+    private static final long MOST_SILENCE_NANOS = MILLISECONDS.toNanos(2_000);
     /** A deposed leader may report a gap that is none. One that persists means that replicated batches are gone. */
     private static final int MAX_GAPS = 20;
 
@@ -39,6 +40,9 @@ final class SendWindow {
     private static final long ANSWER_NANOS = MILLISECONDS.toNanos(1_000);
 
     private static final long BEHIND_HINT_MILLIS = 1_000;
+
+    /** A producer is behind once a batch has waited so much longer than its quickest did. */
+    private static final long BEHIND_NANOS = MILLISECONDS.toNanos(1_000);
 
     private enum State {
         UNSENT,
@@ -79,7 +83,7 @@ final class SendWindow {
     /** Consecutive sequences that have been sent at least once, or one that is too late to be sent. Oldest first. */
     private final List<Slot> window = new ArrayList<>();
 
-    private final InFlightLimit inFlightLimit = new InFlightLimit();
+    private final InFlightLimit inFlightLimit;
     private final Deque<SendStep> steps = new ArrayDeque<>(4);
 
     private ProducerClaim hold;
@@ -88,8 +92,15 @@ final class SendWindow {
     private int gaps;
     private boolean paused;
     private long resumeNanos;
+    /** A leader that has just been late twice is not doubted for being so again, since the questions add to a cluster's load. */
+    private long silenceNanos = SILENCE_NANOS;
+
+    private long lastTookNanos;
     private long suspectNanos;
     private long lastSentNanos;
+    /** The least that a batch has taken from its sending, or 0 before the first. */
+    private long quickestNanos;
+
     private boolean confirming;
     private @Nullable Problem settlingAfter;
     private @Nullable Problem stoppedBy;
@@ -99,6 +110,7 @@ final class SendWindow {
         this.hold = hold;
         this.deliveryNanos = deliveryNanos;
         this.random = random;
+        this.inFlightLimit = new InFlightLimit(deliveryNanos);
         if (hold.generation() > 1) {
             // The ID's last holder may have given up on a full leader, and a whole window would add to that load.
             inFlightLimit.restart();
@@ -117,7 +129,7 @@ final class SendWindow {
             return;
         }
         if (window.isEmpty() && queued.isEmpty()) {
-            suspectNanos = nowNanos + SILENCE_NANOS;
+            suspectNanos = nowNanos + silenceNanos;
         }
         queued.add(new Slot(batch, nowNanos + deliveryNanos));
     }
@@ -141,6 +153,19 @@ final class SendWindow {
         return OptionalLong.of(deadline - wake < 0 ? deadline : wake);
     }
 
+    /** From when the producer counts as behind, unless its oldest batch is replicated first. Empty if it holds none. */
+    OptionalLong behindFromNanos() {
+        Slot oldest = window.isEmpty() ? queued.peek() : window.getFirst();
+        return oldest == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(oldest.deadlineNanos - deliveryNanos + quickestNanos + BEHIND_NANOS);
+    }
+
+    /** Whether a further batch would have to wait here. */
+    boolean hasBacklog() {
+        return !queued.isEmpty();
+    }
+
     void onAck(SendStep.Write write, WriteAck ack, long nowNanos) {
         Slot slot = find(write.batch().sequence());
         if (slot == null) {
@@ -155,7 +180,7 @@ final class SendWindow {
             return;
         }
         slot.ack = ack;
-        suspectNanos = nowNanos + SILENCE_NANOS;
+        suspectNanos = nowNanos + silenceNanos;
     }
 
     void onFailure(SendStep.Write write, Problem problem, long nowNanos) {
@@ -179,7 +204,7 @@ final class SendWindow {
             return;
         }
         confirming = false;
-        suspectNanos = nowNanos + SILENCE_NANOS;
+        suspectNanos = nowNanos + silenceNanos;
         for (Slot slot : window) {
             if (slot.batch.sequence() <= confirm.sequence() && slot.state == State.ACCEPTED) {
                 slot.state = State.REPLICATED;
@@ -197,6 +222,7 @@ final class SendWindow {
 
     void onLeaderChanged(long nowNanos) {
         failures = 0;
+        silenceNanos = SILENCE_NANOS;
         if (!window.isEmpty()) {
             startRound(nowNanos);
         }
@@ -251,7 +277,7 @@ final class SendWindow {
         releaseReplicated(nowNanos);
         if (paused && nowNanos - resumeNanos >= 0) {
             paused = false;
-            suspectNanos = nowNanos + SILENCE_NANOS;
+            suspectNanos = nowNanos + silenceNanos;
         }
         if (window.isEmpty() && !queued.isEmpty() && queued.getFirst().isOverdue(nowNanos)) {
             window.add(queued.remove());
@@ -272,6 +298,11 @@ final class SendWindow {
             Slot done = window.removeFirst();
             steps.add(new SendStep.Replicated(done.batch, requireNonNull(done.ack)));
             inFlightLimit.onReplicated(done.sentNanos, nowNanos, window.size() + 1, done.batch.sizeBytes());
+            long tookNanos = nowNanos - done.sentNanos;
+            quickestNanos = quickestNanos == 0 ? tookNanos : Math.min(quickestNanos, tookNanos);
+            silenceNanos = Math.clamp(2 * Math.min(tookNanos, lastTookNanos), SILENCE_NANOS, MOST_SILENCE_NANOS);
+            lastTookNanos = tookNanos;
+            suspectNanos = nowNanos + silenceNanos;
             failures = 0;
             gaps = 0;
         }
@@ -292,7 +323,7 @@ final class SendWindow {
             return false;
         }
         if (!paused && nowNanos - suspectNanos >= 0) {
-            suspectNanos = nowNanos + SILENCE_NANOS / 2;
+            suspectNanos = nowNanos + silenceNanos / 2;
             steps.add(new SendStep.FindLeader(true));
         }
         return true;
@@ -341,9 +372,10 @@ final class SendWindow {
 
     private void send(long nowNanos) {
         long bytes = 0;
+        boolean gathers = inFlightLimit.gathers(window.size(), queued.size());
         for (int index = 0; index < inFlightLimit.batches() && bytes < inFlightLimit.bytes(); index++) {
             boolean first = index == window.size();
-            if (first && queued.isEmpty()) {
+            if (first && (queued.isEmpty() || gathers)) {
                 return;
             }
             if (first) {
@@ -368,7 +400,9 @@ final class SendWindow {
         startRound(nowNanos);
         paused = true;
         resumeNanos = nowNanos + Backoff.delayNanos(problem, failures++, random);
-        if (problem.code() != ErrorCode.OVERLOADED) {
+        if (problem.code() == ErrorCode.OVERLOADED) {
+            inFlightLimit.onOverloaded(nowNanos);
+        } else {
             steps.add(new SendStep.FindLeader(false));
         }
     }
@@ -378,7 +412,7 @@ final class SendWindow {
         inFlightLimit.restart();
         paused = false;
         confirming = false;
-        suspectNanos = nowNanos + SILENCE_NANOS;
+        suspectNanos = nowNanos + silenceNanos;
         for (Slot slot : window) {
             if (slot.state != State.REPLICATED) {
                 slot.state = State.UNSENT;

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ final class Sender implements Router.Follower {
     /** Distant alarms fall on multiples of this power of two, so that thousands of producers wake their thread together. */
     private static final long ALARM_GRID_NANOS = 1 << 23;
 
+    /** As long as the nodes' longest hint. */
+    private static final long MOST_BEHIND_NANOS = MILLISECONDS.toNanos(5_000);
+
+    private static final long NOT_BEHIND = Long.MAX_VALUE;
+
     private final Table table;
     private final ProducerOptions options;
     private final int partition;
@@ -50,14 +56,19 @@ final class Sender implements Router.Follower {
     private final Links links;
     private final ScheduledExecutorService loop;
     private final SendWindow window;
+    private final AtomicLong heldBytes = new AtomicLong();
     private volatile @Nullable Problem stoppedBy;
 
     /** When the retry hint of the latest OVERLOADED ends. */
     private volatile long overloadedUntilNanos = System.nanoTime();
 
+    /** The window's, for other threads. */
+    private volatile long behindFromNanos = NOT_BEHIND;
+
     // Owned by the event loop.
     private @Nullable String leader;
     private boolean advancing;
+    private @Nullable Runnable afterBacklog;
     private int openCalls;
     /** Since when the open calls have brought no answer. */
     private long answeredNanos;
@@ -91,8 +102,35 @@ final class Sender implements Router.Follower {
         return stoppedBy;
     }
 
+    /** Most waiting is done here and not at the leader, which then has nothing to refuse. So that gives a hint too. */
     Duration retryAfter() {
-        return Duration.ofNanos(Math.max(0, overloadedUntilNanos - System.nanoTime()));
+        long nowNanos = System.nanoTime();
+        long fromNanos = behindFromNanos;
+        long behindNanos = fromNanos == NOT_BEHIND ? 0 : Math.clamp(nowNanos - fromNanos, 0, MOST_BEHIND_NANOS);
+        return Duration.ofNanos(Math.max(behindNanos, overloadedUntilNanos - nowNanos));
+    }
+
+    /**
+     * If batches wait to be sent, runs this on the event loop once none does, instead of any earlier task. Only for that loop.
+     *
+     * @return false if none waits, and it will not run
+     */
+    boolean runAfterBacklog(Runnable task) {
+        afterBacklog = window.hasBacklog() ? task : null;
+        return afterBacklog != null;
+    }
+
+    void takeRoom(long bytes) {
+        session.memory().take(heldBytes, bytes);
+    }
+
+    void releaseRoom(long bytes) {
+        session.memory().release(heldBytes, bytes);
+    }
+
+    /** Waits until this producer may hand over more rows. */
+    void awaitRoom() {
+        session.memory().awaitRoom(heldBytes, options.deliveryTimeout());
     }
 
     /** What the last attempts carried. Any thread may call once {@link #stoppedBy} is set, since it then changes no more. */
@@ -102,7 +140,7 @@ final class Sender implements Router.Follower {
 
     /** Any thread may call, one at a time and in the order of the sequences. */
     void submit(HeldBatch batch) {
-        session.memory().take(batch.sizeBytes());
+        takeRoom(batch.sizeBytes());
         loop.execute(() -> {
             window.add(batch, System.nanoTime());
             advance();
@@ -162,7 +200,13 @@ final class Sender implements Router.Follower {
         } finally {
             advancing = false;
         }
+        behindFromNanos = window.behindFromNanos().orElse(NOT_BEHIND);
         window.wakeNanos().ifPresent(this::wakeBy);
+        Runnable task = afterBacklog;
+        if (task != null && !window.hasBacklog()) {
+            afterBacklog = null;
+            task.run();
+        }
     }
 
     /** An alarm that comes too early is harmless, so a busy producer does not set one for every batch. */
@@ -202,13 +246,17 @@ final class Sender implements Router.Follower {
             }
             case SendStep.Accepted(HeldBatch batch, WriteAck ack) ->
                 batch.acknowledged().complete(ack);
-            case SendStep.Replicated(HeldBatch batch, WriteAck ack) -> finish(batch, ack);
+            case SendStep.Replicated(HeldBatch batch, WriteAck ack) -> {
+                // Whoever sees the acknowledgment must not be told to pause for this batch.
+                behindFromNanos = window.behindFromNanos().orElse(NOT_BEHIND);
+                finish(batch, ack);
+            }
             case SendStep.Failed(HeldBatch batch, Problem problem) -> {
                 stoppedBy = problem;
                 if (problem.outcome() == Outcome.UNKNOWN) {
                     session.unknownOutcomes().add(table.id(), options.id(), batch.sequence(), window.hold());
                 }
-                session.memory().release(batch.sizeBytes());
+                releaseRoom(batch.sizeBytes());
                 batch.fail(problem);
             }
         }
@@ -300,12 +348,12 @@ final class Sender implements Router.Follower {
     /** Durability is waited for apart from the write, so that a slow store does not hold up the window. */
     private void finish(HeldBatch batch, WriteAck ack) {
         if (ack.level().reaches(options.level())) {
-            session.memory().release(batch.sizeBytes());
+            releaseRoom(batch.sizeBytes());
             batch.succeed(ack);
             return;
         }
         whenDurable(ack.token()).whenComplete((_, failure) -> {
-            session.memory().release(batch.sizeBytes());
+            releaseRoom(batch.sizeBytes());
             if (failure == null) {
                 batch.succeed(ack.withLevel(Level.DURABLE));
             } else {

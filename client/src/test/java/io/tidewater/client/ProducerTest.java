@@ -262,6 +262,51 @@ class ProducerTest {
     }
 
     @Test
+    void aBulkProducerThatHasFilledTheBufferStopsNoSmallOne() throws InterruptedException {
+        try (TidewaterClient client = cluster.client().bufferBytes(100_000).build()) {
+            Producer bulk = client.table("t").producer(ProducerOptions.named("bulk"));
+            Producer small = client.table("t").producer(OPTIONS.deliveryTimeout(Duration.ofSeconds(20)));
+            cluster.overloaded = true;
+            Thread caller = Thread.ofPlatform().start(() -> sendAll(List.of(bulk), 0, 500));
+            while (caller.isAlive() && caller.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(5);
+            }
+            try {
+                small.send(batchOf(0));
+                assertThat(bulk.nextSequence()).isLessThan(500);
+            } finally {
+                cluster.overloaded = false;
+                caller.join();
+            }
+        }
+        assertThat(cluster.of("p").values()).isEqualTo(upTo(1));
+    }
+
+    @Test
+    void aProducerThatIsBehindAsksForAPauseAndGathersItsRowsAlthoughNothingIsRefused() throws InterruptedException {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS.linger(Duration.ZERO));
+            CompletableFuture<?> arriving = new CompletableFuture<>();
+            cluster.arriving = arriving;
+            sendAll(List.of(producer), 0, 33);
+            long value = 33;
+            CompletableFuture<WriteAck> last;
+            try {
+                do {
+                    last = producer.add(value++, null);
+                    Thread.sleep(10);
+                } while (producer.retryAfter().isZero());
+            } finally {
+                arriving.complete(null);
+            }
+
+            assertThat(last.join().rows()).isEqualTo(value - 33);
+            assertThat(producer.retryAfter()).isZero();
+            assertThat(cluster.of("p").values()).isEqualTo(upTo((int) value));
+        }
+    }
+
+    @Test
     void aResumedProducerGoesOnWhereItsPredecessorStoppedAndFencesIt() {
         try (TidewaterClient client = cluster.client().build()) {
             Producer earlier = client.table("t").producer("p");

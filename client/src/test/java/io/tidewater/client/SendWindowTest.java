@@ -133,6 +133,43 @@ class SendWindowTest {
         assertThat(stepsAt(DELIVERY_MILLIS + 990)).containsExactly(new SendStep.Settle(1));
     }
 
+    @Test
+    void aProducerIsBehindFromWhenItsOldestBatchIsASecondLate() {
+        List<SendStep.Write> writes = send(2);
+        assertThat(window.behindFromNanos()).hasValue(MILLISECONDS.toNanos(1_000));
+
+        acknowledge(writes.getFirst(), 300);
+        stepsAt(300);
+        assertThat(window.behindFromNanos()).hasValue(MILLISECONDS.toNanos(1_300));
+
+        acknowledge(writes.getLast(), 9_000);
+        stepsAt(9_000);
+        assertThat(window.behindFromNanos()).isEmpty();
+    }
+
+    @Test
+    void aBacklogGoesToALateLeaderHalfAWindowAtATime() {
+        List<SendStep.Write> writes = send(100);
+        acknowledge(writes.getFirst(), 5);
+        assertThat(stepsAt(5)).filteredOn(SendStep.Write.class::isInstance).hasSize(1);
+
+        for (SendStep.Write write : writes.subList(1, 16)) {
+            acknowledge(write, 500);
+            assertThat(stepsAt(500)).singleElement().isInstanceOf(SendStep.Replicated.class);
+        }
+        acknowledge(writes.get(16), 500);
+        assertThat(stepsAt(500)).filteredOn(SendStep.Write.class::isInstance).hasSize(16);
+    }
+
+    @Test
+    void aLeaderThatHasJustBeenLateIsQuestionedLater() {
+        send(3).subList(0, 2).forEach(write -> acknowledge(write, 400));
+        stepsAt(400);
+
+        assertThat(stepsAt(1_199)).isEmpty();
+        assertThat(stepsAt(1_200)).containsExactly(new SendStep.FindLeader(true));
+    }
+
     private SendStep.Write sentJustBeforeTheDeadline() {
         window = windowOf(2);
         acknowledge(send(2).getFirst(), DELIVERY_MILLIS - 10);
