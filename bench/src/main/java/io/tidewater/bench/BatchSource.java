@@ -67,6 +67,16 @@ final class BatchSource {
         }
     }
 
+    /** Any thread may call. */
+    void noteHints() {
+        outlets.forEach(Outlet::noteHint);
+    }
+
+    /** Whether a batch is unanswered. Any thread may call. */
+    boolean isWaiting() {
+        return outlets.stream().anyMatch(Outlet::isWaiting);
+    }
+
     Outlet nextOutlet() {
         turn = (turn + 1) % outlets.size();
         return outlets.get(turn);

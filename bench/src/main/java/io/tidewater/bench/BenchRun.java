@@ -179,6 +179,7 @@ final class BenchRun implements AutoCloseable {
             }
         }
         tasks.add(monitor::watchUsage);
+        tasks.add(() -> monitor.watchHints(sources));
         tasks.add(() -> monitor.reportProgress(verdict, progress));
         runAll(tasks);
 

@@ -4,6 +4,7 @@ import io.tidewater.bench.check.AuditVerdict;
 import io.tidewater.bench.check.StageLags;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.Watermarks;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -36,6 +37,14 @@ final class Monitor {
                 pollNanos = Math.max(pollNanos + POLL_PERIOD_NANOS, now);
                 lags.update(watermarksOf(load), now).forEach((stage, lag) -> board.recordLag(stage, now, lag));
             }
+        }
+    }
+
+    /** It goes on after the end while any batch is unanswered. */
+    void watchHints(List<BatchSource> sources) throws InterruptedException {
+        while (Timeline.now() < board.endNanos || sources.stream().anyMatch(BatchSource::isWaiting)) {
+            Timeline.sleepUntil(Timeline.now() + POLL_PERIOD_NANOS);
+            sources.forEach(BatchSource::noteHints);
         }
     }
 

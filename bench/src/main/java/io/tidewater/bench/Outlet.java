@@ -6,7 +6,9 @@ import io.tidewater.client.Table;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteAck;
+import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -19,6 +21,9 @@ final class Outlet {
     private final ProducerOptions options;
     private final AtomicInteger outstanding = new AtomicInteger();
     private final AtomicBoolean reopening = new AtomicBoolean();
+    /** When the producer was seen to ask for a pause, since the oldest outstanding batch was sent. */
+    private final NavigableSet<Long> hintNanos = new ConcurrentSkipListSet<>();
+
     private volatile Producer producer;
     private volatile boolean stopped;
 
@@ -46,6 +51,26 @@ final class Outlet {
             }
             outstanding.decrementAndGet();
         });
+    }
+
+    boolean isWaiting() {
+        return outstanding.get() > 0;
+    }
+
+    /** Looks for a retry hint, as a source that can pause would. This one never pauses. Any thread may call. */
+    void noteHint() {
+        if (isWaiting() && producer.retryAfter().isPositive()) {
+            hintNanos.add(Timeline.now());
+        }
+    }
+
+    /** When the sender of a batch that has just ended first had a hint, or else now. Batches end in order. */
+    long toldNanos(long sentNanos) {
+        Long hinted = hintNanos.isEmpty() ? null : hintNanos.ceiling(sentNanos);
+        while (!hintNanos.isEmpty() && hintNanos.lower(sentNanos) != null) {
+            hintNanos.pollFirst();
+        }
+        return hinted == null ? Timeline.now() : hinted;
     }
 
     /**

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Scoreboard {
     static final String ACK = "ack";
 
+    /** From when a batch was due until it had its outcome, or its producer was seen to give a retry hint. */
+    static final String ACK_OR_HINT = "ack_or_hint";
+
     private static final int FAILURES_TOLD = 3;
     /** Durable lag rises and falls with each seal, so a trend shows only over several of them. */
     private static final long SHORTEST_TREND_NANOS = 90 * Timeline.SECOND_NANOS;
@@ -69,6 +72,7 @@ final class Scoreboard {
                 latencies.putIfAbsent(kindOf(stage) + "_lag", new LatencyRecorder(limitMillis));
             }
         }
+        latencies.put(ACK_OR_HINT, new LatencyRecorder(0));
     }
 
     static String nameOfAcks(Level level) {
@@ -106,6 +110,10 @@ final class Scoreboard {
             TidewaterException known = TidewaterException.from(failure);
             log.accept("Failed: %s: %s: %s".formatted(name, known.code(), known.getMessage()));
         }
+    }
+
+    void recordTold(long nanos) {
+        latency(ACK_OR_HINT).record(nanos);
     }
 
     void recordStall(long nanos) {

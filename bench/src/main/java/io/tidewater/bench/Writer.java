@@ -126,6 +126,9 @@ final class Writer {
         }
         long sentNanos = Timeline.now();
         return outlet.send(rows.toBatch()).whenComplete((ack, failure) -> {
+            if (level != Level.DURABLE) {
+                board.recordTold(outlet.toldNanos(sentNanos) - dueNanos);
+            }
             if (failure != null) {
                 settleFailure(load, receipt, count, level, failure);
                 return;
