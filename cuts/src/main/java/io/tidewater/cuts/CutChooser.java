@@ -85,11 +85,7 @@ final class CutChooser {
         List<Token.Mark> marks = TokenMarks.in(table.definition(), after);
         List<Token.Mark> doubted =
                 unproved(marks, catalog.knownBoundary(table.definition().id()));
-        // Only its leader can tell whether a position of another epoch survived.
-        if (staleOk
-                || doubted.stream()
-                        .anyMatch(mark -> Position.epoch(mark.position())
-                                != table.assignments().get(mark.partition()).epoch())) {
+        if (staleOk) {
             return gather(table, memory, marks, staleOk, deadline).answer();
         }
         return memory.latestCuts
@@ -97,9 +93,31 @@ final class CutChooser {
                 .thenCompose(shared -> shared.cut().schemaVersion()
                                         >= table.definition().schema().version()
                                 && doubted.stream()
-                                        .allMatch(mark -> proves(shared.cut().positions(), mark))
-                        ? CompletableFuture.completedFuture(shared)
+                                        .allMatch(mark ->
+                                                mark.position() <= shared.cut().position(mark.partition()))
+                        ? requireSurvived(
+                                        table.definition().id(),
+                                        unproved(doubted, shared.cut().positions()),
+                                        deadline)
+                                .thenApply(_ -> shared)
                         : gather(table, memory, marks, false, deadline).answer());
+    }
+
+    /** Only its leader can tell whether a position of an earlier epoch survived, and no other is asked. */
+    CompletableFuture<Void> requireSurvived(long tableId, List<Token.Mark> marks, Deadline deadline) {
+        return router.askInRounds(
+                        tableId,
+                        unproved(marks, catalog.knownBoundary(tableId)),
+                        Token.Mark::partition,
+                        deadline,
+                        StageProtocol.awaiting(fanout, tableId, () -> Stage.REPLICATED, deadline))
+                .thenAccept(missing -> {
+                    if (!missing.isEmpty()) {
+                        throw router.unreachable(
+                                tableId,
+                                missing.stream().map(Token.Mark::partition).toList());
+                    }
+                });
     }
 
     private SharedRounds.Round<Cuts.Chosen> gather(

@@ -35,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -179,6 +180,15 @@ public final class Stages implements Cuts {
                                                     : countedEdits.exact(asked.cut(), after, at, deadline))
                                             .thenApply(cut -> new Chosen(cut, asked.behind(), asked.lostStarts()));
                         }));
+    }
+
+    @Override
+    public CompletableFuture<?> requireSurvived(long tableId, List<Token> tokens, Deadline deadline) {
+        Function<List<Token>, CompletableFuture<Void>> check =
+                some -> chooser.requireSurvived(tableId, TokenMarks.in(known(tableId), some), deadline);
+        return admit(tokens, tableId, deadline)
+                .thenCompose(own ->
+                        StartRecords.orWithout(own, check.apply(own), lowered -> check.apply(lowered.apply(own))));
     }
 
     @Override

@@ -32,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -238,6 +239,16 @@ class CutChooserTest {
                                             1, new int[] {1}, new long[] {replicated.get()}))
                                     : CompletableFuture.failedFuture(
                                             new TidewaterException(ErrorCode.POSITION_LOST, "Lost")));
+            current.context()
+                    .peers()
+                    .fanout()
+                    .serve(
+                            StageProtocol.AWAIT,
+                            (_, marks, _) ->
+                                    marks.stream().allMatch(mark -> Position.proves(replicated.get(), mark.position()))
+                                            ? CompletableFuture.completedFuture(List.of())
+                                            : CompletableFuture.failedFuture(
+                                                    new TidewaterException(ErrorCode.POSITION_LOST, "Lost")));
             Token seen = Token.of(List.of(latestOn(stale, CompletableFuture.completedFuture(state))));
 
             // This node has not even heard of the new epoch.
@@ -248,6 +259,45 @@ class CutChooserTest {
                             .latest(table, memory, List.of(seen), false, Deadline.afterMillis(60_000))
                             .join())
                     .hasMessageContaining("Lost");
+        }
+    }
+
+    @Test
+    void readsWithTokensFromBeforeAMoveShareACutAndAskOnlyTheirOwnLeader(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
+                LoopbackNode current = new LoopbackNode("current", directory, Map.of())) {
+            LoopbackNode.introduce(List.of(stale, current));
+            CompletableFuture<Void> released = new CompletableFuture<>();
+            AtomicLong cuts = new AtomicLong();
+            stale.context().peers().fanout().serve(StageProtocol.CUT, (_, _, _) -> {
+                cuts.incrementAndGet();
+                return released.thenApply(_ -> new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
+            });
+            answerCuts(current, new StageProtocol.Replicated(1, new int[] {1}, new long[] {Position.of(2, 3)}));
+            current.context()
+                    .peers()
+                    .fanout()
+                    .serve(
+                            StageProtocol.AWAIT,
+                            (_, marks, _) -> marks.getFirst().position() <= Position.of(1, 7)
+                                    ? CompletableFuture.completedFuture(List.of())
+                                    : CompletableFuture.failedFuture(
+                                            new TidewaterException(ErrorCode.POSITION_LOST, "Lost")));
+            Assignment next = new Assignment(2, "current", 1, List.of("current"), List.of("current"));
+            TablePlacement moved = new TablePlacement(table.definition(), List.of(ledBy("stale"), next), "current", 1);
+            CutChooser chooser = chooserOn(stale, CompletableFuture.completedFuture(state));
+
+            var reads = IntStream.rangeClosed(1, 8)
+                    .mapToObj(row -> List.of(Token.of(1, 1, Position.of(1, row))))
+                    .map(after -> chooser.latest(moved, memory, after, false, Deadline.afterMillis(60_000)))
+                    .toList();
+            released.complete(null);
+
+            assertThat(reads.subList(0, 7))
+                    .allSatisfy(
+                            read -> assertThat(read.join().cut().positions()).containsExactly(5, Position.of(2, 3)));
+            assertThatThrownBy(reads.getLast()::join).hasMessageContaining("Lost");
+            assertThat(cuts).hasValue(3);
         }
     }
 

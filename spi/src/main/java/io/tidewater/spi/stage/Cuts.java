@@ -37,6 +37,14 @@ public interface Cuts {
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline);
 
     /**
+     * Completes once the tokens' rows of this table are known to be replicated, and fails as {@link #choose} does. It asks only their
+     * own partitions' leaders.
+     */
+    default CompletableFuture<?> requireSurvived(long tableId, List<Token> tokens, Deadline deadline) {
+        return choose(tableId, tokens, List.of(), false, deadline);
+    }
+
+    /**
      * The tokens as {@link #choose} takes them for this table: one from before a restore may name its rows by other positions. It
      * fails with POSITION_LOST if one has rows or a schema version of another {@linkplain io.tidewater.spi.cluster.History history}.
      */

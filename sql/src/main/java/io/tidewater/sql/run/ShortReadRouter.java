@@ -74,7 +74,7 @@ public final class ShortReadRouter implements ShortReads {
                         .memory()
                         .newBudget(
                                 log.node().bytesFor(MemoryShare.READS_AT_TOKEN_CHECKS), TokenChecks.MAX_WAITING_BYTES),
-                (tableId, tokens, deadline) -> cuts.get().choose(tableId, tokens, List.of(), false, deadline));
+                (tableId, tokens, deadline) -> cuts.get().requireSurvived(tableId, tokens, deadline));
         this.cuts = cuts;
         this.paths = paths;
     }

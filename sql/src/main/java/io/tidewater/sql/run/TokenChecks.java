@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds out whether tokens of earlier epochs have survived. When leaders move, every open read has such a token at once. Each check
- * asks every leader, so beyond a few, the reads of a table share the next. Any thread may call.
+ * Finds out whether tokens of earlier epochs have survived. When leaders move, every open read has such a token at once. A check
+ * asks the leaders of its tokens' partitions, and beyond a few, the reads of a table share the next. Any thread may call.
  */
 final class TokenChecks {
     static final int MAX_RUNNING = 16;
