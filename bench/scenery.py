@@ -205,6 +205,11 @@ def run(parser: argparse.ArgumentParser, play: Callable[[Path, argparse.Namespac
         if options.logs:
             shutil.copytree(folder / "logs", options.logs, dirs_exist_ok=True)
         shutil.rmtree(folder)
+    return print_limits(limits)
+
+
+def print_limits(limits: Sequence[Limit]) -> int:
+    """Gives the exit code, which is 1 if one was missed."""
     for what, figure, most in limits:
         print(f"{'held' if figure <= most else 'MISSED'}: {what}: {figure:.0f} (at most {most:.0f})")
     return int(any(figure > most for _, figure, most in limits))
