@@ -130,6 +130,9 @@ final class CatchUp implements Task.Step {
     private void fillFromFiles() throws IOException {
         if (!unplanned().isEmpty()) {
             listener.beforeReadingFiles();
+            if (fillSmallGaps()) {
+                return;
+            }
             CatchUpRanges found = history.measure(unplanned());
             PositionRanges large = worthALayer(found);
             if (!large.isEmpty() && listener.leaveToBackfill(large)) {
@@ -146,6 +149,40 @@ final class CatchUp implements Task.Step {
                 restUntil = Deadline.afterMillis(POLL_MILLIS);
             }
         }
+    }
+
+    /**
+     * Many moves leave many gaps, which need separate pieces. A scan of files costs about as much for a few rows as for a step's,
+     * so one scan serves them all. It returns whether it has filled any.
+     */
+    private boolean fillSmallGaps() throws IOException {
+        Set<Integer> partitions = partitionsOf(unplanned().onlyPartitions(this::wantsNewRows));
+        PositionRanges all = state.certainGaps().onlyPartitions(partitions::contains);
+        PositionRanges few = needsManyPieces(all) ? history.measure(all).firstWithin(stepRows) : PositionRanges.EMPTY;
+        if (!needsManyPieces(few)) {
+            return false;
+        }
+        PositionRanges left = few;
+        try (HistoricalRows.Copy copy = history.copy(few)) {
+            PositionRanges next = state.gapsToFill().intersect(left);
+            while (!next.isEmpty()) {
+                PositionRanges group = state.byGroup(next).getFirst();
+                listener.fill(copy.build(group));
+                left = left.minus(group);
+                next = state.gapsToFill().intersect(left);
+            }
+        } catch (TidewaterException e) {
+            // Steps single out the rows that fail, or that are too large together.
+            if (e.code().isTransient()) {
+                throw e;
+            }
+            return false;
+        }
+        return !left.equals(few);
+    }
+
+    private boolean needsManyPieces(PositionRanges gaps) {
+        return gaps.size() > partitionsOf(gaps).size() || state.byGroup(gaps).size() > 1;
     }
 
     /** Every file has rows of many partitions. So the history of all of them is left together, whoever leads them, and is read once. */

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  * The ranges of a table's history that a {@link CatchUp} has yet to make into pieces, and where their rows are.
  * Positions jump between epochs, so the ranges alone say nothing of how much work they hold.
  *
- * @param ranges one for each partition
+ * @param ranges one for each partition, if steps are to be taken of them
  * @param rows the parts of them in which every position may be a row
  */
 record CatchUpRanges(PositionRanges ranges, PositionRanges rows) {
@@ -39,6 +39,29 @@ record CatchUpRanges(PositionRanges ranges, PositionRanges rows) {
 
     CatchUpRanges only(PositionRanges wanted) {
         return minus(ranges.minus(wanted));
+    }
+
+    /** The first of each partition's ranges, as far as they are whole within so many rows together. */
+    PositionRanges firstWithin(long maxRows) {
+        PositionRanges.Builder taken = new PositionRanges.Builder();
+        long leftRows = maxRows;
+        int ended = -1;
+        int run = 0;
+        for (int range = 0; range < ranges.size(); range++) {
+            int partition = ranges.partition(range);
+            long count = 0;
+            for (; run < rows.size()
+                    && rows.partition(run) == partition && rows.through(run) <= ranges.through(range); run++) {
+                count += rows.through(run) - rows.after(run);
+            }
+            if (partition == ended || count > leftRows) {
+                ended = partition;
+            } else {
+                taken.add(partition, ranges.after(range), ranges.through(range));
+                leftRows -= count;
+            }
+        }
+        return taken.build();
     }
 
     /** The same fraction of every partition, so that a piece holds rows of about the same age and can be pruned by time. */

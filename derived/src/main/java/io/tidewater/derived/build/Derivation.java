@@ -40,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One view or index on this node: its state, and the tasks that work on it. Any thread may call. */
-public final class Derivation implements CatchUp.Listener, AutoCloseable {
+public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Derivation.class);
     private static final long UPKEEP_MILLIS = 500;
     /** To fill a gap from the hot tier costs about what one read's scan of it would, so reads wait for that. */
@@ -189,7 +189,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.handoffPolling = task(
                 "Taking over",
                 workers.waiting,
-                new HandoffPoller(id, parts, state, this::reloadManifest, this::coverChanged, upkeepMillis));
+                new HandoffPoller(id, parts, state, this, upkeepMillis));
         this.proving = task(
                 "Proving old pieces of",
                 workers.waiting,
@@ -526,7 +526,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     /** There may be new gaps, which the next mark finds, and pieces that can now be saved. */
-    private void coverChanged() {
+    @Override
+    public void coverChanged() {
         marking.wake();
         catchingUp.wake();
         saving.wake();
@@ -534,13 +535,16 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     /** Fetches a node's manifest, which has this version or a later one, unless another read has done so. */
-    public void learnFrom(String node, long version, Deadline deadline) {
+    @Override
+    public boolean learnFrom(String node, long version, Deadline deadline) {
         try {
             if (state.manifest().version() < version) {
                 learn(manifests.knownBy(node, deadline));
             }
+            return true;
         } catch (TidewaterException e) {
             reloadSoon();
+            return false;
         }
     }
 
@@ -585,7 +589,11 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         if (state.drop(Piece::isDamaged)) {
             marking.wake();
         }
-        return maintenance.save();
+        long againMillis = maintenance.save();
+        if (againMillis > 0 && state.taken().isEmpty() && maintenance.awaitsAnotherNode()) {
+            reloadManifest();
+        }
+        return againMillis;
     }
 
     /** A read has failed in this saved piece. */
@@ -603,12 +611,15 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         return Task.SLEEP;
     }
 
-    public void reloadManifest() {
+    @Override
+    public boolean reloadManifest() {
         try {
             learn(manifests.askCommitter());
+            return true;
         } catch (TidewaterException e) {
             // An older manifest is as true as the newest, and only saves less work.
             loading.wake();
+            return false;
         }
     }
 

@@ -9,9 +9,11 @@ import io.tidewater.spi.cluster.Assignment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -180,10 +182,14 @@ public final class DerivationState {
 
     /**
      * Replaces all the handoffs that it has taken. What is left of the partitions that were asked about may now be
-     * filled.
+     * filled, unless one of their former leaders is still awaited.
      */
-    synchronized void takeHandoffs(List<Handoff> heard, Collection<Map<Integer, Integer>> asked) {
-        asked.forEach(epochs -> epochs.forEach(led::asked));
+    synchronized void takeHandoffs(List<Handoff> heard, Collection<Map<Integer, Integer>> asked, Set<String> awaited) {
+        asked.forEach(epochs -> epochs.forEach((partition, epoch) -> {
+            if (Collections.disjoint(led.formerLeadersOf(partition), awaited)) {
+                led.asked(partition, epoch);
+            }
+        }));
         taken = heard.stream().filter(handoff -> !handoff.holder().equals(self)).toList();
         changed(List.of());
     }
@@ -262,15 +268,18 @@ public final class DerivationState {
         return gaps;
     }
 
-    /** The first gap of each partition, unless its former leader may turn out to hold it, or it may follow rows that are lost. */
+    /** All but those that a former leader may turn out to hold, or that may follow rows that are lost. */
+    synchronized PositionRanges certainGaps() {
+        return gaps.onlyPartitions(partition -> !led.unasked().containsKey(partition) && !isInDoubt(partition));
+    }
+
+    /** The first of those in each partition. */
     synchronized PositionRanges gapsToFill() {
+        PositionRanges all = certainGaps();
         PositionRanges.Builder first = new PositionRanges.Builder();
-        for (int range = 0; range < gaps.size(); range++) {
-            int partition = gaps.partition(range);
-            if ((range == 0 || gaps.partition(range - 1) != partition)
-                    && !led.unasked().containsKey(partition)
-                    && !isInDoubt(partition)) {
-                first.add(partition, gaps.after(range), gaps.through(range));
+        for (int range = 0; range < all.size(); range++) {
+            if (range == 0 || all.partition(range - 1) != all.partition(range)) {
+                first.add(all.partition(range), all.after(range), all.through(range));
             }
         }
         return first.build();

@@ -6,6 +6,7 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Token;
+import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.StageDependencies;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
@@ -17,6 +18,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +38,7 @@ final class HistoricalRows {
         this.parts = parts;
     }
 
-    /**
-     * Asks the catalog where each closed epoch's rows end. Within one epoch, every position is a row.
-     *
-     * @param ranges one for each partition
-     */
+    /** Asks the catalog where each closed epoch's rows end. Within one epoch, every position is a row. */
     CatchUpRanges measure(PositionRanges ranges) {
         long tableId = maker.table().id();
         PositionRanges rows = PositionRanges.EMPTY;
@@ -55,15 +53,19 @@ final class HistoricalRows {
                 }
             }
             rows = rows.plus(lastEpochs.build());
-            long[] lastRows = new long[maker.table().partitionCount()];
-            if (!starts.isEmpty()) {
-                // The rows before a start record that is not yet durable stay uncounted, which only makes a step
-                // larger.
-                parts.catalog()
-                        .lastRowsBefore(tableId, starts, Deadline.afterMillis(CATALOG_MILLIS))
-                        .forEach((start, row) -> lastRows[start.partition()] = row);
+            // The rows before a start record that is not yet durable stay uncounted, which only makes a step larger.
+            Map<Token.Mark, Long> lastRows = starts.isEmpty()
+                    ? Map.of()
+                    : parts.catalog().lastRowsBefore(tableId, starts, Deadline.afterMillis(CATALOG_MILLIS));
+            PositionRanges.Builder earlier = new PositionRanges.Builder();
+            for (int range = 0; range < left.size(); range++) {
+                long start = Position.of(Position.epoch(left.through(range)), 0);
+                Token.Mark mark = new Token.Mark(tableId, left.partition(range), start);
+                if (start > left.after(range)) {
+                    earlier.add(left.partition(range), left.after(range), lastRows.getOrDefault(mark, Position.NONE));
+                }
             }
-            left = left.intersect(PositionRanges.upTo(lastRows));
+            left = earlier.build();
         }
         return new CatchUpRanges(ranges, rows);
     }
@@ -79,6 +81,40 @@ final class HistoricalRows {
         ScanRequest request = new ScanRequest(cut, ranges, kind.inputColumns(table), List.of(), null);
         try (BatchStream rows = parts.scans().scan(request, PieceMaker.workDeadline())) {
             return maker.build(new Input.Stream(rows), ranges, cut.floors().highest(), table, false);
+        }
+    }
+
+    /** Reads the ranges once, so that any number of pieces can be made of them. */
+    Copy copy(PositionRanges ranges) throws IOException {
+        TableDefinition table = maker.table();
+        Cut cut = cutThrough(ranges, table, floors(table.id()));
+        List<Column> columns = SpooledRows.columnsFor(kind.inputColumns(table));
+        try (BatchStream rows =
+                parts.scans().scan(new ScanRequest(cut, ranges, columns, List.of(), null), PieceMaker.workDeadline())) {
+            return new Copy(maker.spool(rows, columns), table, cut.floors().highest());
+        }
+    }
+
+    /** Some ranges' rows, on this node's disk. */
+    final class Copy implements AutoCloseable {
+        private final Piece spooled;
+        private final TableDefinition table;
+        private final long floorMicros;
+
+        private Copy(Piece spooled, TableDefinition table, long floorMicros) {
+            this.spooled = spooled;
+            this.table = table;
+            this.floorMicros = floorMicros;
+        }
+
+        Piece build(PositionRanges some) throws IOException {
+            Input rows = new Input.Stream(new SpooledRows(spooled, kind.inputColumns(table), some));
+            return maker.build(rows, some, floorMicros, table, false);
+        }
+
+        @Override
+        public void close() {
+            spooled.close();
         }
     }
 

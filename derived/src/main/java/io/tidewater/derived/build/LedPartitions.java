@@ -19,9 +19,12 @@ final class LedPartitions {
     /** The change of the controller's that began each epoch with unsaved rows. */
     private final Map<Epoch, Long> moves = new HashMap<>();
 
+    /** By partition, the nodes that have led it since its saved rows end, each with an epoch that is not before its last. */
+    private final Map<Integer, Map<String, Integer>> formerLeaders = new HashMap<>();
+
     /**
-     * By partition, the nodes that have yet to be asked what they hold: its former leader and, since that may have died with
-     * its knowledge of earlier ones, its other replicas.
+     * By partition, the nodes that have yet to be asked what they hold: its former leaders and, since this node may have
+     * missed some, its other replicas.
      */
     private final Map<Integer, Set<String>> unasked = new HashMap<>();
 
@@ -43,6 +46,7 @@ final class LedPartitions {
         Arrays.fill(leaders, "");
         unasked.clear();
         moves.clear();
+        formerLeaders.clear();
     }
 
     void follow(List<Assignment> assignments) {
@@ -66,6 +70,9 @@ final class LedPartitions {
 
     void onSaved(long[] boundary) {
         moves.keySet().removeIf(epoch -> epoch.number() <= Position.epoch(boundary[epoch.partition()]));
+        formerLeaders.forEach((partition, nodes) ->
+                nodes.values().removeIf(epoch -> epoch < Position.epoch(boundary[partition])));
+        formerLeaders.values().removeIf(Map::isEmpty);
     }
 
     /** Takes a partition's leader and epoch from the controller, or from a new leader that has heard it first. */
@@ -76,6 +83,9 @@ final class LedPartitions {
         boolean led = leads(partition);
         boolean isMove = epochs[partition] >= 0;
         String former = leaders[partition];
+        if (!former.isEmpty() && !former.equals(leader) && !led) {
+            formerLeaders.computeIfAbsent(partition, _ -> new HashMap<>()).put(former, epoch - 1);
+        }
         epochs[partition] = epoch;
         leaders[partition] = leader;
         if (isMove) {
@@ -86,9 +96,14 @@ final class LedPartitions {
         }
         if (!leads(partition)) {
             unasked.remove(partition);
-        } else if (!led && !former.isEmpty()) {
-            unasked.put(partition, new HashSet<>(Set.of(former)));
+        } else if (!led && formerLeaders.containsKey(partition)) {
+            unasked.put(partition, new HashSet<>(formerLeadersOf(partition)));
         }
+    }
+
+    /** Those that may hold unsaved pieces of it, other than this node. */
+    Set<String> formerLeadersOf(int partition) {
+        return formerLeaders.getOrDefault(partition, Map.of()).keySet();
     }
 
     boolean leads(int partition) {

@@ -137,6 +137,13 @@ public final class PieceMaintenance {
         }
     }
 
+    /** Whether pieces from before a move could be saved but for earlier ones. After many moves, each save lets the next go ahead. */
+    boolean awaitsAnotherNode() {
+        long era = state.era();
+        return !parts.store().isKnownDown()
+                && durableLinks().stream().anyMatch(link -> link.series().era() != era);
+    }
+
     /** Pieces count dead rows too, so a sum can overflow in their merge that no read would. Then fewer are saved at once. */
     private void saveFrom(List<UnsavedChain.Link> run) throws IOException {
         try (Piece piece = merge(run, true)) {

@@ -9,6 +9,7 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,29 @@ class HandoverTest {
     }
 
     @Test
+    void aFormerLeaderThatHasNotAnsweredIsAskedAgainAndNothingIsMadeMeanwhile() {
+        newer.takeHandoffs(List.of(), newer.inquiries().values(), Set.of("old"));
+        assertThat(newer.gapsToFill()).isEqualTo(PositionRanges.EMPTY);
+        borrow();
+        assertThat(newer.gapsToFill()).isEqualTo(PositionRanges.of(1, OLD_END, NEW_END));
+    }
+
+    @Test
+    void afterMovesInQuickSuccessionEveryFormerLeaderIsAskedUntilItsRowsAreSaved() {
+        DerivationState third = start("third");
+        third.follow(AFTER, 1);
+        third.follow(List.of(led(1, "old"), led(3, "third")), 1);
+        assertThat(third.inquiries()).containsOnlyKeys("old", "new");
+
+        LedPartitions led = new LedPartitions(2, "third");
+        led.follow(BEFORE);
+        led.follow(AFTER);
+        led.onSaved(new long[] {OLD_END, NEW_END});
+        led.follow(1, 3, "third");
+        assertThat(led.unasked()).isEqualTo(Map.of(1, Set.of("new")));
+    }
+
+    @Test
     void aRestoreEndsPiecesAndHandoffs() {
         borrow();
         older.follow(AFTER, 2);
@@ -74,7 +98,7 @@ class HandoverTest {
 
     private void borrow() {
         Map<Integer, Integer> epochs = newer.inquiries().get("old");
-        newer.takeHandoffs(older.giveHandoff(epochs, "new"), List.of(epochs));
+        newer.takeHandoffs(older.giveHandoff(epochs, "new"), List.of(epochs), Set.of());
     }
 
     private static DerivationState start(String node) {

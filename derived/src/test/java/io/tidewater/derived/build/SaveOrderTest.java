@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -104,7 +105,7 @@ class SaveOrderTest {
                     List<Handoff> heard = new ArrayList<>();
                     inquiries.forEach(
                             (holder, epochs) -> heard.addAll(states.get(holder).giveHandoff(epochs, node)));
-                    state.takeHandoffs(heard.stream().distinct().toList(), inquiries.values());
+                    state.takeHandoffs(heard.stream().distinct().toList(), inquiries.values(), Set.of());
                     state.doubts()
                             .values()
                             .forEach(ranges -> state.prove(

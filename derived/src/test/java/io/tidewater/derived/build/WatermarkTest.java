@@ -9,6 +9,7 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** One partition, whose pieces end inside its batches. */
@@ -65,7 +66,7 @@ class WatermarkTest {
         newer.follow(ledBy(2, "new"), 1);
         newer.noteBatchEnds(new long[] {Position.of(2, 100)});
         Map<Integer, Integer> epochs = newer.inquiries().get("old");
-        newer.takeHandoffs(state.giveHandoff(epochs, "new"), List.of(epochs));
+        newer.takeHandoffs(state.giveHandoff(epochs, "new"), List.of(epochs), Set.of());
         assertThat(newer.watermark()).containsExactly(at(0));
         append(newer, at(60), Position.of(2, 60));
         assertThat(newer.watermark()).containsExactly(Position.of(2, 0));
