@@ -82,9 +82,17 @@ class BatchRecoveryTest {
             aHeldScanKeepsNoReadBeyondItsOwnTimeout();
             emptied.clear();
 
+            cluster.createTable(0, "recent (ts TIMESTAMP, wh BIGINT) WITH (partitions = 6, time = 'ts')");
+            IntStream.range(0, 12).forEach(this::writeRecent);
+            InProcessCluster.eventually(() -> isTotalBatched(12));
+
             // The others must fetch its files.
             cluster.stop(2);
             assertThat(isBatched(LOOKUP)).isTrue();
+
+            // The last total is still good, though it ends in earlier epochs.
+            IntStream.range(12, 24).forEach(this::writeRecent);
+            assertThat(isTotalBatched(24)).isTrue();
 
             // Its partitions have new epochs, whose positions do not prove the earlier tokens.
             long answered = cluster.metric(0, "trip_reads_total");
@@ -148,6 +156,17 @@ class BatchRecoveryTest {
             cluster.setStoreFaults("{}");
             assertThat(fetching).map(CompletableFuture::join).containsOnly(2);
         }
+    }
+
+    private void writeRecent(int producer) {
+        cluster.write(0, "recent", "producer=p%d&sequence=0".formatted(producer), "{\"ts\": \"2020-01-01T00:00:00\", \"wh\": 1}")
+                .ok();
+    }
+
+    private boolean isTotalBatched(int total) {
+        long before = cluster.metric(0, "trip_reads_total");
+        assertThat(sumSince("(SELECT sum(wh) FROM recent WHERE ts >= $1)", 2019)).isEqualTo(total);
+        return cluster.metric(0, "trip_reads_total") == before + 1;
     }
 
     private int sumSince(String sql, int year) {

@@ -104,6 +104,7 @@ final class BatchExecution<S, P> {
     private int fetchPermits;
     private long rowBytes;
     private String lastNode = "";
+    private boolean isCompared;
     private boolean hasEnded;
 
     /** A table that has just been erased fails the first round. */
@@ -161,6 +162,14 @@ final class BatchExecution<S, P> {
     /** Between rounds, answers the reads that are whole and takes the next step for the others. */
     private void advance() {
         Cut cut = progress.cut();
+        if (cut != null && !isCompared) {
+            isCompared = true;
+            CompletableFuture<?> compared = snapshot.compareWith(cut, deadline);
+            if (!compared.isDone()) {
+                whenDone(compared, (_, _) -> advance());
+                return;
+            }
+        }
         Token token = cut == null ? null : Token.of(List.of(cut));
         unfinished.entrySet().removeIf(read -> settle(read.getKey(), read.getValue(), token));
         declineExpired();

@@ -7,6 +7,7 @@ import io.tidewater.spi.node.GroupMethod;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,11 @@ public interface ReadSource<S, P> {
 
         /** Hears which node's response ended the first round. */
         default void noteSlowest(String node) {}
+
+        /** Is called once the cut is known. It ends, well or not, when {@link #complete} can tell whether the snapshot is part of that. */
+        default CompletableFuture<?> compareWith(Cut cut, Deadline deadline) {
+            return CompletableFuture.completedFuture(cut);
+        }
 
         /** A read's whole result, from the rows of its splits and its hot rows. It may be asked for after {@link #close}. */
         default @Nullable List<ColumnBatch> complete(Cut cut, List<ColumnBatch> rows) {

@@ -5,7 +5,6 @@ import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
@@ -24,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,7 @@ public final class RepeatedRollups implements Scans {
                 ScanSpec.of(cluster.state().table(cut.tableId()).definition(), request), rollup);
         PositionRanges all = PositionRanges.upTo(cut.positions());
         Answer earlier = earlier(question);
-        if (earlier == null || !holdsAt(earlier, cut.tableId(), all, deadline)) {
+        if (earlier == null || !deadline.await(isPartOf(earlier, cut.tableId(), all, deadline))) {
             return new Remembered(question, all, List.of(), scans.scan(request, deadline));
         }
         ScanRequest rest = new ScanRequest(
@@ -80,27 +80,23 @@ public final class RepeatedRollups implements Scans {
     }
 
     /** In a large cluster some leader changes every few seconds, and to ask the new one costs far less than to scan again. */
-    private boolean holdsAt(Answer earlier, long tableId, PositionRanges all, Deadline deadline) {
+    CompletableFuture<Boolean> isPartOf(Answer earlier, long tableId, PositionRanges all, Deadline deadline) {
         if (!all.encloses(earlier.ranges())) {
-            return false;
+            return CompletableFuture.completedFuture(false);
         }
         PositionRanges doubted = earlier.endingInEarlierEpochsThan(all);
         if (doubted.isEmpty()) {
-            return true;
+            return CompletableFuture.completedFuture(true);
         }
         List<Token.Mark> ends = IntStream.range(0, doubted.size())
                 .mapToObj(range -> new Token.Mark(tableId, doubted.partition(range), doubted.through(range)))
                 .toList();
         Deadline limit = deadline.atMostMillis(Math.min(SURVIVAL_MILLIS, deadline.remainingMillis() / 4));
-        try {
-            limit.await(survival.confirm(
-                    new Token(ends, List.of())
-                            .inHistory(cluster.state().history().id()),
-                    limit));
-            return true;
-        } catch (TidewaterException _) {
-            return false;
-        }
+        Token token = new Token(ends, List.of()).inHistory(cluster.state().history().id());
+        return CompletableFuture.completedFuture(token)
+                .thenCompose(_ -> survival.confirm(token, limit))
+                .handle((_, failure) -> failure == null)
+                .completeOnTimeout(false, limit.remainingMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override

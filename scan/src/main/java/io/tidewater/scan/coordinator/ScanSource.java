@@ -259,6 +259,7 @@ public final class ScanSource implements ReadSource<ScanSpec, DataFile> {
         private final RollupCacheKey question;
         private final RollupCacheKey.Answer earlier;
         private final long[] positions;
+        private CompletableFuture<Boolean> isPartOfCut = CompletableFuture.completedFuture(false);
 
         EarlierAnswer(RollupCacheKey question, RollupCacheKey.Answer earlier, int partitionCount) {
             this.question = question;
@@ -291,9 +292,15 @@ public final class ScanSource implements ReadSource<ScanSpec, DataFile> {
         }
 
         @Override
+        public CompletableFuture<?> compareWith(Cut cut, Deadline deadline) {
+            isPartOfCut = rollups.isPartOf(earlier, cut.tableId(), PositionRanges.upTo(cut.positions()), deadline);
+            return isPartOfCut;
+        }
+
+        @Override
         public @Nullable List<ColumnBatch> complete(Cut cut, List<ColumnBatch> rows) {
             PositionRanges all = PositionRanges.upTo(cut.positions());
-            if (!earlier.isPartOf(all)) {
+            if (!isPartOfCut.getNow(false)) {
                 return null;
             }
             List<ColumnBatch> whole = new ArrayList<>(question.rowsFrom(earlier));

@@ -14,6 +14,7 @@ import io.tidewater.scan.task.RollupCacheKey.Shape;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
 import io.tidewater.scan.task.ScanSpec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  * was asked for lies between two such pieces, so they serve any coordinator's next query. Any thread may call.
  */
 final class RollupCache {
-    private static final int MAX_HOT_PIECES = 32;
+    /** Each query adds one, and each coordinator needs all since its own last query. That may be seconds ago, among many. */
+    private static final int MAX_HOT_PIECES = 256;
+
+    /** It outlasts a batch. Otherwise slow answers would make the next ones slower still. */
+    private static final Duration MAX_HOT_IDLE = Duration.ofSeconds(12);
 
     /** A task whose reader is slow, or whose groups are too many to keep, holds up an equal one no longer than this. */
     private static final long MAX_TURN_WAIT_MILLIS = 5_000;
@@ -44,16 +49,30 @@ final class RollupCache {
     /** Those that tasks are working out now. Guarded by itself. */
     private final Set<InFile> claimed = new HashSet<>();
 
+    private final long maxBytesOfShape;
+
     RollupCache(long maxBytes) {
+        maxBytesOfShape = maxBytes / 8;
         ofFiles = Caches.ofBytes(
                 maxBytes / 2,
                 Duration.ofMinutes(5),
                 (key, answer) -> key.shape().weightBytes() + answer.weightBytes());
         ofHotTier = Caches.ofBytes(
                 maxBytes / 2,
-                Duration.ofSeconds(5),
+                MAX_HOT_IDLE,
                 (shape, pieces) -> shape.weightBytes()
                         + pieces.stream().mapToInt(Answer::weightBytes).sum());
+    }
+
+    private List<Answer> newest(List<Answer> pieces) {
+        int count = 1;
+        for (long bytes = pieces.getFirst().weightBytes(); count < Math.min(pieces.size(), MAX_HOT_PIECES); count++) {
+            bytes += pieces.get(count).weightBytes();
+            if (bytes > maxBytesOfShape) {
+                break;
+            }
+        }
+        return List.copyOf(pieces.subList(0, count));
     }
 
     Use useFor(ScanSpec job, Rollup rollup, Consumer<ColumnBatch> out) {
@@ -73,13 +92,16 @@ final class RollupCache {
         /** Sends the rollup of a part of {@code wanted}, perhaps an empty one, and returns the rest. */
         PositionRanges sendHot(PositionRanges wanted) {
             PositionRanges rest = wanted;
+            List<ColumnBatch> found = new ArrayList<>();
             for (Answer piece :
                     Objects.requireNonNullElse(ofHotTier.getIfPresent(question.shape()), List.<Answer>of())) {
                 if (question.isServedBy(piece) && piece.isPartOf(rest)) {
-                    question.rowsFrom(piece).forEach(out);
+                    found.addAll(question.rowsFrom(piece));
                     rest = rest.minus(piece.ranges());
                 }
             }
+            // A coordinator remembers its answer only if all nodes together send few rows.
+            (found.size() > 1 ? question.shape().rollup().merge(found) : found).forEach(out);
             return rest;
         }
 
@@ -92,9 +114,8 @@ final class RollupCache {
                         .merge(
                                 question.shape(),
                                 List.of(new Answer(question.lower(), ranges, rows)),
-                                (older, added) -> Stream.concat(added.stream(), older.stream())
-                                        .limit(MAX_HOT_PIECES)
-                                        .toList());
+                                (older, added) -> newest(
+                                        Stream.concat(added.stream(), older.stream()).toList()));
             });
         }
 

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import io.tidewater.core.batch.ColumnBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,34 @@ class RollupScanTest extends ScanFixture {
         }
         assertThat(rowsRead.getFirst()).isPositive();
         assertThat(rowsRead.getLast()).isZero();
+    }
+
+    @Test
+    void aCoordinatorThatHasMissedManyQueriesGetsTheirRollupsAsOneAndReadsNothing() {
+        Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
+        ScanRequest.Fragment fragment =
+                new ScanRequest.Fragment("r", EngineStatement.of("SELECT count(*) FROM r"), rollup);
+        long count = 0;
+        for (int query = 0; query < 50; query++) {
+            write(30, 3);
+            count = countIn(scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment))
+                    .drain());
+        }
+
+        Scans.Result result = nodes.getLast()
+                .remembering
+                .scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment), soon());
+        List<ColumnBatch> partials = result.drain();
+
+        assertThat(countIn(partials)).isEqualTo(count).isPositive();
+        assertThat(result.statistics().hot().rows()).isZero();
+        assertThat(partials.stream().mapToInt(ColumnBatch::rowCount).sum()).isLessThanOrEqualTo(nodes.size());
+    }
+
+    private static long countIn(List<ColumnBatch> partials) {
+        return partials.stream()
+                .flatMapToLong(batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt))
+                .sum();
     }
 
     @Test
