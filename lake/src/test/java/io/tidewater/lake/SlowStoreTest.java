@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
@@ -12,6 +13,8 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.task.Threads;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -127,6 +131,34 @@ class SlowStoreTest {
         cluster.writeDurably(0, 1);
 
         assertThat(errorMeanwhile).isCompletedWithValue("");
+    }
+
+    @Test
+    void anUploadThatACommitOvertakesIsNoSignOfACopyOfTheStore() {
+        start(false);
+        CompletableFuture<String> missed = new CompletableFuture<>();
+        cluster.store.beforeUpload = _ -> missed.join();
+        // The next request of the committer's follows its look.
+        AtomicReference<String> sought = new AtomicReference<>();
+        cluster.store.beforeLook = key -> sought.compareAndSet(null, key.contains("/data/") ? key : null);
+        cluster.store.beforeGet = key -> {
+            if (key.endsWith("pointer") && sought.get() != null) {
+                missed.complete(sought.get());
+            }
+        };
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        PrintStream original = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            cluster.writeDurably(0, 1);
+        } finally {
+            System.setErr(original);
+            missed.complete("");
+        }
+
+        cluster.assertAllDurable();
+        assertThat(missed.join()).contains("/data/");
+        assertThat(log.toString(UTF_8)).doesNotContain(missed.join());
     }
 
     @Test

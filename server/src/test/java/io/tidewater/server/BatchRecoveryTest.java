@@ -159,13 +159,18 @@ class BatchRecoveryTest {
     }
 
     private void writeRecent(int producer) {
-        cluster.write(0, "recent", "producer=p%d&sequence=0".formatted(producer), "{\"ts\": \"2020-01-01T00:00:00\", \"wh\": 1}")
+        cluster.write(
+                        0,
+                        "recent",
+                        "producer=p%d&sequence=0".formatted(producer),
+                        "{\"ts\": \"2020-01-01T00:00:00\", \"wh\": 1}")
                 .ok();
     }
 
     private boolean isTotalBatched(int total) {
         long before = cluster.metric(0, "trip_reads_total");
-        assertThat(sumSince("(SELECT sum(wh) FROM recent WHERE ts >= $1)", 2019)).isEqualTo(total);
+        assertThat(sumSince("(SELECT sum(wh) FROM recent WHERE ts >= $1)", 2019))
+                .isEqualTo(total);
         return cluster.metric(0, "trip_reads_total") == before + 1;
     }
 

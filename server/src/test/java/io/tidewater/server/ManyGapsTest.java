@@ -52,11 +52,17 @@ class ManyGapsTest {
     @Test
     void oneScanFillsThemAll(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of(), interposer)) {
-            fill(cluster, "a", "CREATE MATERIALIZED VIEW v AS SELECT note, sum(n) AS total FROM a GROUP BY note", "view:v");
-            assertThat(cluster.sql(0, "SELECT total FROM v").get("rows")).hasToString("[[%d]]".formatted((1 << ROWS) - 1));
+            fill(
+                    cluster,
+                    "a",
+                    "CREATE MATERIALIZED VIEW v AS SELECT note, sum(n) AS total FROM a GROUP BY note",
+                    "view:v");
+            assertThat(cluster.sql(0, "SELECT total FROM v").get("rows"))
+                    .hasToString("[[%d]]".formatted((1 << ROWS) - 1));
 
             fill(cluster, "b", "CREATE SEARCH INDEX i ON b (note)", "index:i");
-            assertThat(cluster.sql(0, "SELECT sum(n) FROM b WHERE matches(note, 'fault')").get("rows"))
+            assertThat(cluster.sql(0, "SELECT sum(n) FROM b WHERE matches(note, 'fault')")
+                            .get("rows"))
                     .hasToString("[[%d]]".formatted((1 << ROWS) - 1));
         }
     }
@@ -96,7 +102,8 @@ class ManyGapsTest {
     }
 
     private static void await(InProcessCluster cluster, String token, String stage) {
-        cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", stage)).ok();
+        cluster.post(0, "/v1/wait", Map.of("tokens", List.of(token), "stage", stage))
+                .ok();
     }
 
     private static long catchUps(InProcessCluster cluster) {

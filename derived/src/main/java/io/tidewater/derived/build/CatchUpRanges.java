@@ -50,8 +50,9 @@ record CatchUpRanges(PositionRanges ranges, PositionRanges rows) {
         for (int range = 0; range < ranges.size(); range++) {
             int partition = ranges.partition(range);
             long count = 0;
-            for (; run < rows.size()
-                    && rows.partition(run) == partition && rows.through(run) <= ranges.through(range); run++) {
+            for (;
+                    run < rows.size() && rows.partition(run) == partition && rows.through(run) <= ranges.through(range);
+                    run++) {
                 count += rows.through(run) - rows.after(run);
             }
             if (partition == ended || count > leftRows) {

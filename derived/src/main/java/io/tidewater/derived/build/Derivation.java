@@ -186,10 +186,8 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
         long stepMillis = parts.node().settings().get(StageSettings.STEP);
         long upkeepMillis = Math.min(UPKEEP_MILLIS, saveMillis);
         this.loading = task("Loading", workers.waiting, this::load).atMostEvery(stepMillis);
-        this.handoffPolling = task(
-                "Taking over",
-                workers.waiting,
-                new HandoffPoller(id, parts, state, this, upkeepMillis));
+        this.handoffPolling =
+                task("Taking over", workers.waiting, new HandoffPoller(id, parts, state, this, upkeepMillis));
         this.proving = task(
                 "Proving old pieces of",
                 workers.waiting,

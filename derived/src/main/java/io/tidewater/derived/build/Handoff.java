@@ -19,9 +19,9 @@ public record Handoff(String holder, PositionRanges ranges) {
     public record Answer(List<Handoff> loans) {}
 
     /** Whoever answers makes no more pieces of those partitions in earlier epochs. */
-    public static final Method<Inquiry, Answer> ASK =
-            Method.of(602, "ask for loans", Method.Lane.CONTROL, Inquiry.class, Answer.class)
-                    .withDetours();
+    public static final Method<Inquiry, Answer> ASK = Method.of(
+                    602, "ask for loans", Method.Lane.CONTROL, Inquiry.class, Answer.class)
+            .withDetours();
 
     /** The parts of these handoffs that are left after a change to their ranges. */
     static List<Handoff> narrow(List<Handoff> handoffs, UnaryOperator<PositionRanges> change) {

@@ -40,7 +40,8 @@ final class HandoffPatience {
     List<Handoff> withoutOverdue(List<Handoff> heard, long @Nullable [] durable, long nowMillis) {
         Map<String, PositionRanges> able = heard.stream()
                 .filter(handoff -> durable != null && handoff.ranges().liesWithin(durable))
-                .collect(Collectors.toMap(Handoff::holder, Handoff::ranges, (some, more) -> some.plus(more.minus(some))));
+                .collect(Collectors.toMap(
+                        Handoff::holder, Handoff::ranges, (some, more) -> some.plus(more.minus(some))));
         byHolder.entrySet()
                 .removeIf(known ->
                         !able.getOrDefault(known.getKey(), PositionRanges.EMPTY).encloses(known.getValue().ranges));

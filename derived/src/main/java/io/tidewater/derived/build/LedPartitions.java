@@ -70,8 +70,8 @@ final class LedPartitions {
 
     void onSaved(long[] boundary) {
         moves.keySet().removeIf(epoch -> epoch.number() <= Position.epoch(boundary[epoch.partition()]));
-        formerLeaders.forEach((partition, nodes) ->
-                nodes.values().removeIf(epoch -> epoch < Position.epoch(boundary[partition])));
+        formerLeaders.forEach(
+                (partition, nodes) -> nodes.values().removeIf(epoch -> epoch < Position.epoch(boundary[partition])));
         formerLeaders.values().removeIf(Map::isEmpty);
     }
 

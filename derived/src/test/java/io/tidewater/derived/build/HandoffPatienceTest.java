@@ -38,7 +38,8 @@ class HandoffPatienceTest {
     @Test
     void aSilentNodeIsAwaitedButNotForEver() {
         assertThat(patience.awaited(Set.of("a"), 0)).containsExactly("a");
-        assertThat(patience.awaited(Set.of("a", "b"), HandoffPatience.SILENCE_MILLIS)).containsExactly("b");
+        assertThat(patience.awaited(Set.of("a", "b"), HandoffPatience.SILENCE_MILLIS))
+                .containsExactly("b");
     }
 
     private static List<Handoff> held(long after, long through) {

@@ -274,6 +274,8 @@ public final class Committer implements AutoCloseable {
                     table,
                     changes,
                     () -> uploaded.removeAll(announcedSeals.awaitUploads(changes)),
+                    key -> changes.stream()
+                            .noneMatch(change -> change.uploads().contains(key) && !uploaded.contains(change)),
                     Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
             commits.increment();
             long tookMillis = Threads.nowMillis() - startMillis;

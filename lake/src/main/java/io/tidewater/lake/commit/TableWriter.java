@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,7 +120,7 @@ public final class TableWriter {
 
     /** Commits the first version, unless the table has a pointer. */
     public void create(TableDefinition table, Deadline deadline) {
-        untilSettled(deadline, _ -> {
+        untilSettled(deadline, _ -> true, _ -> {
             if (store.head(tableId, deadline).isEmpty()) {
                 CommitPlan plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
                 plan.offer(new TableUpdate.Define(table));
@@ -138,19 +139,28 @@ public final class TableWriter {
      * @param deadline for the committer, it ends only waits for other nodes, further attempts, and an outage. See {@link #forStep}
      */
     public Result commit(TableDefinition table, List<TableUpdate> changes, Deadline deadline) {
-        return commit(table, changes, () -> {}, deadline);
+        return commit(table, changes, () -> {}, _ -> true, deadline);
     }
 
-    /** @param beforeLook runs between each attempt's uploads and its look for them, and may wait for those of the changes */
-    Result commit(TableDefinition table, List<TableUpdate> changes, Runnable beforeLook, Deadline deadline) {
-        return untilSettled(deadline, absent -> {
+    /**
+     * @param beforeLook runs between each attempt's uploads and its look for them, and may wait for those of the changes
+     * @param isUploaded false for a key that may still be on its way
+     */
+    Result commit(
+            TableDefinition table,
+            List<TableUpdate> changes,
+            Runnable beforeLook,
+            Predicate<String> isUploaded,
+            Deadline deadline) {
+        return untilSettled(deadline, isUploaded, absent -> {
             Result result = attempt(table, changes, absent, beforeLook, deadline);
             return result == null ? null : result.lacking(absent);
         });
     }
 
     /** Repeats an attempt until it gives a result. It is told which keys the earlier ones found absent. */
-    private <T> T untilSettled(Deadline deadline, Function<Set<String>, @Nullable T> attempt) {
+    private <T> T untilSettled(
+            Deadline deadline, Predicate<String> isUploaded, Function<Set<String>, @Nullable T> attempt) {
         Set<String> absent = new HashSet<>();
         while (true) {
             try {
@@ -159,7 +169,9 @@ public final class TableWriter {
                     return result;
                 }
             } catch (AbsentObjects e) {
-                LOG.warn("{}. They are made again", e.getMessage());
+                if (e.keys().stream().anyMatch(isUploaded)) {
+                    LOG.warn("{}. They are made again", e.getMessage());
+                }
                 absent.addAll(e.keys());
             }
             TableStore.requireTime(tableId, deadline);

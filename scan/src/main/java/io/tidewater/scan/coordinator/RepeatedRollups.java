@@ -22,8 +22,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +92,8 @@ public final class RepeatedRollups implements Scans {
                 .mapToObj(range -> new Token.Mark(tableId, doubted.partition(range), doubted.through(range)))
                 .toList();
         Deadline limit = deadline.atMostMillis(Math.min(SURVIVAL_MILLIS, deadline.remainingMillis() / 4));
-        Token token = new Token(ends, List.of()).inHistory(cluster.state().history().id());
+        Token token =
+                new Token(ends, List.of()).inHistory(cluster.state().history().id());
         return CompletableFuture.completedFuture(token)
                 .thenCompose(_ -> survival.confirm(token, limit))
                 .handle((_, failure) -> failure == null)

@@ -114,8 +114,8 @@ final class RollupCache {
                         .merge(
                                 question.shape(),
                                 List.of(new Answer(question.lower(), ranges, rows)),
-                                (older, added) -> newest(
-                                        Stream.concat(added.stream(), older.stream()).toList()));
+                                (older, added) -> newest(Stream.concat(added.stream(), older.stream())
+                                        .toList()));
             });
         }
 
