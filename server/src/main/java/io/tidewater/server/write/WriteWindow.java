@@ -8,7 +8,10 @@ import java.util.function.LongSupplier;
  * in front of the log, where it can be fair.
  *
  * <p>A disk that is slow to answer also makes every write late, but then it takes a larger window to carry the same load. So
- * its delay is tolerated. See journal/burst-tails.md. It reads no clock, and one thread at a time uses it.
+ * its delay is tolerated. See journal/burst-tails.md. So is the delay that writes have while few are open, as when the
+ * replicas' threads wait for their cores: larger rounds then carry more for the same turns. See journal/client-write-window.md.
+ *
+ * <p>It reads no clock, and one thread at a time uses it.
  */
 final class WriteWindow {
     static final long PERIOD_NANOS = 100_000_000;
@@ -18,8 +21,11 @@ final class WriteWindow {
     /** A write waits for the running sync and then for its own, and the followers' may be slower. */
     private static final int SYNCS_PER_WRITE = 4;
 
-    /** However slow the disk is, a flood is held back beyond this delay. */
-    private static final long MAX_DISK_NANOS = 250_000_000;
+    /** However slow the disk or the cores are, a flood is held back beyond this delay. */
+    private static final long MAX_EXCUSED_NANOS = 250_000_000;
+
+    /** {@link #spreadNanos} loses this part in each period, so that a lasting flood has it measured again. */
+    private static final int FADE_DIVISOR = 64;
 
     /** However large they are, so that copying one overlaps with syncing another. */
     private static final int MIN_WRITES = 3;
@@ -34,7 +40,12 @@ final class WriteWindow {
     /** What a write takes when it meets no queue. */
     private long unloadedNanos = Long.MAX_VALUE;
 
+    /** How much longer than that the average write has lately taken while few were open. */
+    private long spreadNanos;
+
     private long periodStartNanos;
+    private long answers;
+    private long answersNanos;
     private long quickestNanos = Long.MAX_VALUE;
     private long mostOpenBytes;
 
@@ -72,6 +83,8 @@ final class WriteWindow {
 
     void replicatedAfter(long nanos) {
         quickestNanos = Math.min(quickestNanos, nanos);
+        answers++;
+        answersNanos += nanos;
     }
 
     void advance(long nowNanos) {
@@ -79,7 +92,14 @@ final class WriteWindow {
             return;
         }
         unloadedNanos = Math.min(unloadedNanos, quickestNanos);
-        long toleratedNanos = TOLERATED_NANOS + Math.min(MAX_DISK_NANOS, SYNCS_PER_WRITE * diskDelayNanos.getAsLong());
+        spreadNanos -= spreadNanos / FADE_DIVISOR;
+        boolean fewAreOpen = mostOpenBytes < 3 * minBytes;
+        if (fewAreOpen && answers > 0) {
+            unloadedNanos += (quickestNanos - unloadedNanos) / 2;
+            spreadNanos += (answersNanos / answers - unloadedNanos - spreadNanos) / 2;
+        }
+        long excusedNanos = Math.max(2 * spreadNanos, SYNCS_PER_WRITE * diskDelayNanos.getAsLong());
+        long toleratedNanos = TOLERATED_NANOS + Math.min(MAX_EXCUSED_NANOS, excusedNanos);
         // Without any answer, the window may be full of writes to partitions that are stuck, which must not hold up
         // others.
         if (quickestNanos == Long.MAX_VALUE || quickestNanos - unloadedNanos <= toleratedNanos) {
@@ -87,12 +107,14 @@ final class WriteWindow {
         } else if (limitBytes > minBytes) {
             double share = Math.max(0.5, (unloadedNanos + 0.75 * toleratedNanos) / quickestNanos);
             limitBytes = Math.max(minBytes, (long) (Math.min(limitBytes, mostOpenBytes) * share));
-        } else if (mostOpenBytes < 3 * minBytes || openWrites <= 2 * MIN_WRITES) {
+        } else if (fewAreOpen || openWrites <= 2 * MIN_WRITES) {
             // What a larger window let in has drained. What is left of the delay is a slower disk or a longer way.
             unloadedNanos = quickestNanos;
         }
         periodStartNanos = nowNanos;
         quickestNanos = Long.MAX_VALUE;
+        answers = 0;
+        answersNanos = 0;
         mostOpenBytes = openBytes;
     }
 }

@@ -95,6 +95,31 @@ class WriteWindowTest {
         assertThat(mostWaiting).isLessThan(250);
     }
 
+    /** The log's thread gets its core every 5 to 60 ms, and answers only then. */
+    @Test
+    void aLogThatWaitsForItsCoreIsGivenLargerRounds() {
+        flood(10, 2);
+        Random random = new Random(1);
+        long turnNanos = now;
+        int done = 0;
+        for (int millis = 0; millis < 30_000; millis++, now += MILLISECOND) {
+            finishWrites();
+            for (; window.hasRoom(); done++) {
+                window.opened(WRITE_BYTES);
+                freeNanos = Math.max(freeNanos, now) + MILLISECOND;
+                while (turnNanos < freeNanos + 2 * MILLISECOND) {
+                    turnNanos += random.nextInt(5, 60) * MILLISECOND;
+                }
+                open.add(new Open(now, turnNanos));
+            }
+        }
+
+        // If that wait is taken for a queue, a third of the writes pass.
+        assertThat(done / 30).isGreaterThan(750);
+        flood(10, 2);
+        assertThat(flood(10, 2).slowestMillis()).isLessThan(44);
+    }
+
     private void finishWrites() {
         while (!open.isEmpty() && open.getFirst().doneNanos() <= now) {
             window.closed(WRITE_BYTES);
