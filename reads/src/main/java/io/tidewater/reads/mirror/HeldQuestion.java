@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A mirror's question at a hub, and what has been gathered for its answer. One thread owns it. */
 final class HeldQuestion {
-    /** A question that has got nothing in this time fails. It only has to let a busy leader's largest answer through. */
+    /** A question that has got nothing in this time fails. Its pulls go on, and serve the next one. */
     static final long MAX_HOLD_MILLIS = 3_000;
 
     /** After this long a mirror gets what there is, so that it keeps up with the other leaders while one is missing. */

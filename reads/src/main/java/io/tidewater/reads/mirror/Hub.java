@@ -1,5 +1,7 @@
 package io.tidewater.reads.mirror;
 
+import java.util.IdentityHashMap;
+import java.util.function.LongSupplier;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -47,11 +49,18 @@ final class Hub {
     /** Of entries, and of positions. Without room for entries, questions are answered with what they have. */
     private static final long MAX_HELD_BYTES = 32 << 20;
 
+    /** A call to a node that is gone is given up after this long, so that the next can take a detour. */
+    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private record Call(String node, long madeNanos) {}
+
     private final MirrorDependencies sources;
     private final Peers peers;
     private final EventExecutor loop;
     private final PullServer own;
-    private final Runnable onHeard;
+    private final NodeWatch watch;
+ private final Contact contact;
+ private final IdentityHashMap<CompletableFuture<?>, Call> underWay = new IdentityHashMap<>();
     private final TickBatcher ticks;
     private final PullBuffer.Budget budget;
     private final HeapBudget positions;
@@ -67,16 +76,19 @@ final class Hub {
     private @Nullable Future<?> poll;
     private long pollNanos;
     private boolean isTickDue;
+ private volatile boolean isSweepDue;
+ private LongSupplier idleBytes = () -> 0;
 
-    /** @param onHeard runs whenever another node has answered */
-    Hub(MirrorDependencies sources, EventExecutor loop, Runnable onHeard) {
+    Hub(MirrorDependencies sources, EventExecutor loop, NodeWatch watch, Contact contact) {
         this.sources = sources;
         this.loop = loop;
-        this.onHeard = onHeard;
+        this.watch = watch;
+ this.contact = contact;
         peers = sources.node().peers();
-        own = new PullServer(sources, loop);
+        
         ticks = new TickBatcher(loop);
         budget = new PullBuffer.Budget(bufferBytes(sources));
+ own = new PullServer(sources, loop, budget);
         long halfBytes = sources.node().bytesFor(MemoryShare.QUESTIONS_AT_HUB) / 2;
         positions = sources.node().memory().newBudget(halfBytes, MAX_HELD_BYTES);
         entries = sources.node().memory().newSpare(halfBytes, MAX_HELD_BYTES).newLoan();
@@ -86,7 +98,12 @@ final class Hub {
                 metrics.counter("mirror_follower_asks_total", "Questions put to a follower since its leader was late");
         misses = metrics.counter(
                 "mirror_hub_misses_total", "Parts of pulls for one mirror that a hub's buffer could not serve");
-        peers.serve(PullProtocol.PULL, (parts, _) -> own.pull(parts));
+        peers.serve(PullProtocol.PULL, (parts, _) -> {
+ if (!isSweepDue) {
+ loop.execute(this::sweepSoon);
+ }
+ return own.pull(parts);
+ });
         peers.serve(PullProtocol.ASK, this::ask);
     }
 
@@ -98,6 +115,11 @@ final class Hub {
                 && !reads.readers().isEmpty()
                 && !reads.readers().contains(self);
         return sources.node().bytesFor(MemoryShare.MIRRORS) / (isOnlyHub ? 4 : 16);
+    }
+
+    /** Its buffers also take half of what the mirrors leave unused of their memory. */
+    void borrowFrom(LongSupplier unusedBytes) {
+        idleBytes = unusedBytes;
     }
 
     CompletableFuture<Answer> ask(Question question, String asker) {
@@ -115,10 +137,8 @@ final class Hub {
         } catch (TidewaterException e) {
             return CompletableFuture.failedFuture(e);
         }
-        if (feeds.isEmpty()) {
-            loop.schedule(this::sweep, 1, TimeUnit.SECONDS);
-        }
-        HubFeed feed = feeds.computeIfAbsent(key, _ -> new HubFeed(key, partitionCount, budget, now));
+        sweepSoon();
+        HubFeed feed = feeds.computeIfAbsent(key, _ -> new HubFeed(key, partitionCount, budget, watch, now));
         CompletableFuture<Answer> reply = new CompletableFuture<>();
         feed.add(new HeldQuestion(question, asker, partitionCount, now, result -> {
             claim.close();
@@ -204,14 +224,16 @@ final class Hub {
         Parts parts = new Parts(source.leader(), all);
         boolean isSelf = source.node().equals(sources.node().nodeId());
         // This node's own rows are read once the other calls have left.
-        (isSelf
-                        ? CompletableFuture.completedFuture(parts).thenComposeAsync(own::pull, loop)
-                        : peers.call(source.node(), PullProtocol.PULL, parts, HeldQuestion.MAX_HOLD_MILLIS))
-                .whenCompleteAsync(
+        CompletableFuture<List<Result>> call = isSelf
+                ? CompletableFuture.completedFuture(parts).thenComposeAsync(own::pull, loop)
+                : contact.calling(
+                                source.node(),
+                                peers.call(source.node(), PullProtocol.PULL, parts, PullProtocol.CALL_MILLIS))
+                        .copy();
+        underWay.put(call, new Call(source.node(), System.nanoTime()));
+        call.whenCompleteAsync(
                         (results, failure) -> {
-                            if (failure == null && !isSelf) {
-                                onHeard.run();
-                            }
+                            underWay.remove(call);
                             onAnswer.run();
                             hear(
                                     requests,
@@ -268,13 +290,27 @@ final class Hub {
         askers.forEach(asker -> peers.send(asker, PullProtocol.WAITING, Empty.VALUE));
     }
 
-    private void sweep() {
-        long now = System.nanoTime();
-        budget.resize(bufferBytes(sources));
-        budget.trim(now);
-        feeds.values().removeIf(feed -> feed.isIdle(now));
-        if (!feeds.isEmpty()) {
+    private void sweepSoon() {
+        if (!isSweepDue) {
+            isSweepDue = true;
             loop.schedule(this::sweep, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    private void sweep() {
+        isSweepDue = false;
+        long now = System.nanoTime();
+        budget.resize(bufferBytes(sources) + Math.max(0, idleBytes.getAsLong()) / 2);
+        budget.trim(now);
+        underWay.forEach((answer, call) -> {
+            long silentNanos = now - call.madeNanos();
+            if (watch.isGone(call.node(), silentNanos, now) && silentNanos >= GIVE_UP_NANOS) {
+                answer.completeExceptionally(new TidewaterException(ErrorCode.TIMEOUT, "The replica is silent"));
+            }
+        });
+        feeds.values().removeIf(feed -> feed.isIdle(now));
+        if (own.sweep(now) || !feeds.isEmpty()) {
+            sweepSoon();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.reads.mirror;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TokenBucket;
 import java.util.HashMap;
@@ -16,11 +18,9 @@ final class HubChoice {
     /** As long as the budget takes to allow it again, so that one slow hub can be avoided all the time. */
     private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    /** A hub that has given no sign of life for this long is not just busy. */
-    private static final long GONE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    
 
-    // A mirror that changes hubs costs each of their leaders a pass over its rows, so under overload changes would feed
-    // themselves.
+    // Under overload every hub is late now and then, and each change has leaders send their rows to one more.
     private static final int SPARE_HEDGES = 1;
     private static final double HEDGES_PER_SECOND = 0.25;
 
@@ -59,9 +59,12 @@ final class HubChoice {
     private final Runnable onAvoid;
     private final Map<String, Long> avoidedUntilNanos = new HashMap<>();
     private final Map<String, Long> heardNanos = new HashMap<>();
-    private final TokenBucket passes;
+    private final Set<String> gone = new HashSet<>();
+ private final NodeWatch watch;
+ private final TokenBucket passes;
 
-    HubChoice(String self, Runnable onAvoid, long nowNanos) {
+    HubChoice(String self, NodeWatch watch, Runnable onAvoid, long nowNanos) {
+ this.watch = watch;
         passes = new TokenBucket(SPARE_HEDGES, HEDGES_PER_SECOND, nowNanos);
 
         this.onAvoid = onAvoid;
@@ -70,6 +73,7 @@ final class HubChoice {
 
     void heard(String hub, long nowNanos) {
         heardNanos.put(hub, nowNanos);
+ gone.remove(hub);
     }
 
     /** For how long a hub that was asked at some time has given no sign of life. */
@@ -86,12 +90,26 @@ final class HubChoice {
         boolean isSilentSinceAvoided = untilNanos != null && untilNanos - AVOID_NANOS - heardAtNanos > 0;
         return isAvoided(hub, nowNanos)
                 || isSilentSinceAvoided
-                || isGone(hub, askedNanos, nowNanos)
+ || gone.contains(hub)
                 || passes.tryTake(nowNanos);
     }
 
-    boolean isGone(String hub, long askedNanos, long nowNanos) {
-        return silentNanos(hub, askedNanos, nowNanos) >= GONE_NANOS;
+    /** Finds out whether the node of a hub that owes an answer from that time is gone. */
+    void check(String hub, long askedNanos, long nowNanos) {
+        if (watch.isGone(hub, silentNanos(hub, askedNanos, nowNanos), nowNanos)) {
+            gone.add(hub);
+        }
+    }
+
+    /** It has refused a question, or could not be reached. */
+    void failed(String hub, long nowNanos) {
+        gone.add(hub);
+        avoid(hub, nowNanos);
+    }
+
+    /** Whether it is avoided, and not just for being slow. */
+    boolean isGone(String hub, long nowNanos) {
+        return gone.contains(hub) && isAvoided(hub, nowNanos);
     }
 
     void avoid(String hub, long nowNanos) {

@@ -34,8 +34,7 @@ final class HubFeed {
     private static final int MAX_OVERLAP = 6;
 
     /**
-     * A replica passes over all shards' rows for each part, so a request has only so many for single questions. The others wait their
-     * turn, and the shared part is not held up by them. See {@code journal/hub-budgets.md}.
+     * A request has only so many parts for single questions. The others wait their turn.
      */
     private static final int MAX_OWN_PARTS = 16;
 
@@ -47,8 +46,7 @@ final class HubFeed {
 
     private static final long FOLLOWERS_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** In a busy cluster, a leader's followers read for single questions only once it has been silent for this long. */
-    private static final long FROZEN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    
 
     private static final int MAX_ROUNDS = 1_024;
     private static final BitSet NO_PROOFS = new BitSet();
@@ -81,6 +79,8 @@ final class HubFeed {
     final Key key;
 
     private final PullBuffer buffer;
+ private final NodeWatch watch;
+ private final EarliestTime earliest;
     private final LedSets leaders = new LedSets();
     private final LeaderPatience patience = new LeaderPatience();
     private final LeaderPace pace = new LeaderPace();
@@ -110,16 +110,14 @@ final class HubFeed {
 
     private long questionNanos;
 
-    // The earliest time that a question has named, in this period and in the one before.
-    private long since = Long.MAX_VALUE;
-    private long sinceBefore = Long.MAX_VALUE;
-    private long periodNanos;
+    
 
-    HubFeed(Key key, int partitionCount, PullBuffer.Budget budget, long nowNanos) {
+    HubFeed(Key key, int partitionCount, PullBuffer.Budget budget, NodeWatch watch, long nowNanos) {
+ this.watch = watch;
         this.key = key;
         buffer = new PullBuffer(partitionCount, budget);
         questionNanos = nowNanos;
-        periodNanos = nowNanos;
+        earliest = new EarliestTime(nowNanos);
     }
 
     /** Gives a question what the buffer has. Nothing is pulled for it before the next {@link #tick}. */
@@ -131,12 +129,7 @@ final class HubFeed {
         if (!one.shares) {
             return;
         }
-        if (one.cameNanos - periodNanos >= PullBuffer.KEEP_NANOS) {
-            periodNanos = one.cameNanos;
-            sinceBefore = since;
-            since = Long.MAX_VALUE;
-        }
-        since = Math.min(since, one.question.pull().since());
+        earliest.note(one.question.pull().since(), one.cameNanos);
         one.readFrom(buffer);
     }
 
@@ -201,12 +194,13 @@ final class HubFeed {
                 }
             }
         }
-        long busyNanos = pace.busyNanos(leaderCount, nowNanos);
-        areManyLate = busyNanos > 0 || late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
+        boolean isBusy = pace.isBusy(leaderCount, nowNanos);
+ areManyLate = isBusy || late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
         failed.forEach(led -> askFollowers(led, current, nowNanos, lateNanos, requests));
-        long frozenNanos = busyNanos > 0 ? Math.max(FROZEN_NANOS, 4 * busyNanos) : 8 * lateNanos;
         for (Led led : late) {
-            if (!sparesFollowersOf(led.leader(), nowNanos) || silentNanos(led, nowNanos) >= frozenNanos) {
+            if (!sparesFollowersOf(led.leader(), nowNanos)
+                    || isGone(led.leader(), nowNanos)
+                    || (!isBusy && silentNanos(led.leader(), nowNanos) >= 8 * lateNanos)) {
                 askFollowers(led, current, nowNanos, lateNanos, requests);
             }
         }
@@ -269,14 +263,13 @@ final class HubFeed {
             resting.add(request.source());
         }
         if (item.only() != null) {
-            item.only()
-                    .offer(
-                            span,
-                            from,
-                            answer.through(),
-                            answer.proved(),
-                            answer.hasMore(),
-                            answer.entries().getFirst());
+            // The question may have had a partial answer meanwhile. Its next one then waits for the same rows.
+            HeldQuestion only = item.only();
+            for (HeldQuestion one : held) {
+                if (one.asker.equals(only.asker) && one.shard() == only.shard()) {
+                    offer(one, request, item, answer, 0);
+                }
+            }
             return;
         }
         BitSet partitions = span.toSet();
@@ -291,16 +284,19 @@ final class HubFeed {
         buffer.append(span, from, answer, nowNanos);
         for (HeldQuestion one : held) {
             if (one.shares && !one.apart.intersects(partitions) && one.awaitedOf(partitions) != null) {
-                BitSet proved = cameBefore(one, request) ? answer.proved() : NO_PROOFS;
-                one.offer(
-                        span,
-                        from,
-                        answer.through(),
-                        proved,
-                        answer.hasMore(),
-                        answer.entries().get(one.shard()));
+                offer(one, request, item, answer, one.shard());
             }
         }
+    }
+
+    private static void offer(HeldQuestion one, Request request, Item item, Answer answer, int index) {
+        one.offer(
+                item.part().span(),
+                item.part().pull().since(),
+                answer.through(),
+                cameBefore(one, request) ? answer.proved() : NO_PROOFS,
+                answer.hasMore(),
+                answer.entries().get(index));
     }
 
     private static boolean cameBefore(HeldQuestion one, Request request) {
@@ -317,17 +313,17 @@ final class HubFeed {
         }
     }
 
-    private long silentNanos(Led led, long nowNanos) {
-        return silentNanos(new Source(led.leader(), led.leader()), nowNanos);
+    private long silentNanos(String leader, long nowNanos) {
+        return nowNanos - askedAtNanos.getOrDefault(new Source(leader, leader), nowNanos);
     }
 
-    private long silentNanos(Source source, long nowNanos) {
-        return nowNanos - askedAtNanos.getOrDefault(source, nowNanos);
+    private boolean isGone(String leader, long nowNanos) {
+        return watch.isGone(leader, silentNanos(leader, nowNanos), nowNanos);
     }
 
     /** A question may wait for two requests in turn, so half of its time counts. */
     private long waitedNanos(Led led, long nowNanos) {
-        long waitedNanos = silentNanos(led, nowNanos);
+        long waitedNanos = silentNanos(led.leader(), nowNanos);
         for (HeldQuestion one : held) {
             if (one.cursor.open.intersects(led.partitions())) {
                 return Math.max(waitedNanos, (nowNanos - one.cameNanos) / 2);
@@ -369,7 +365,7 @@ final class HubFeed {
                 && (source.isLeader()
                         || !isBusy
                         || resting.contains(leader)
-                        || silentNanos(leader, nowNanos) >= FROZEN_NANOS);
+                        || isGone(source.leader(), nowNanos));
         boolean mayGoApart = !source.isLeader() && !isBusy;
         long placesApart = mayGoApart
                 ? MAX_APART - held.stream().filter(one -> !one.apart.isEmpty()).count()
@@ -398,7 +394,7 @@ final class HubFeed {
                     && item.only().shares
                     && (source.isLeader() || !item.only().apart.intersects(forAll))
                     && Arrays.equals(item.part().span().after(), next.after()));
-            Pull pull = new Pull(key.whole(), key.incarnation(), Math.min(since, sinceBefore));
+            Pull pull = new Pull(key.whole(), key.incarnation(), earliest.get());
             items.addFirst(new Item(new Part(pull, next, key.shardCount()), null));
         }
         items = items.subList(0, Math.min(items.size(), MAX_OWN_PARTS + (forAll.isEmpty() ? 0 : 1)));

@@ -12,26 +12,25 @@ final class LeaderPace {
     private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record Call(long tookNanos, long endedNanos) {}
+    
 
-    private final Map<String, Call> slowCalls = new HashMap<>();
+    /** By leader, when its last call ended, if that was slow. */
+ private final Map<String, Long> slowCalls = new HashMap<>();
 
     void note(String leader, long tookNanos, long nowNanos) {
         if (tookNanos >= BUSY_NANOS) {
-            slowCalls.put(leader, new Call(tookNanos, nowNanos));
+            slowCalls.put(leader, nowNanos);
         } else {
             slowCalls.remove(leader);
         }
     }
 
-    /** The mean time of the slow ones, if that is at least two and a third of so many leaders. Otherwise it is 0. */
-    long busyNanos(int leaderCount, long nowNanos) {
+    /** Whether at least two and a third of so many leaders were slow. */
+    boolean isBusy(int leaderCount, long nowNanos) {
         if (slowCalls.size() < 2) {
-            return 0;
+            return false;
         }
-        slowCalls.values().removeIf(call -> nowNanos - call.endedNanos() > MEMORY_NANOS);
-        return slowCalls.size() < Math.max(2, Math.ceilDiv(leaderCount, 3))
-                ? 0
-                : slowCalls.values().stream().mapToLong(Call::tookNanos).sum() / slowCalls.size();
+        slowCalls.values().removeIf(endedNanos -> nowNanos - endedNanos > MEMORY_NANOS);
+        return slowCalls.size() >= Math.max(2, Math.ceilDiv(leaderCount, 3));
     }
 }

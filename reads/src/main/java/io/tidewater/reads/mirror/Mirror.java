@@ -54,7 +54,7 @@ final class Mirror implements MirrorMemory {
     private static final long MAX_WEIGHED_MILLIS = 40_000;
     private static final long LEAST_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+    
 
     final EncodedSubject encodedSubject;
     final long incarnation;
@@ -196,7 +196,7 @@ final class Mirror implements MirrorMemory {
     boolean isCutOff(long nowNanos) {
         return inRound
                 && !rounds.isSuspended()
-                && Math.min(nowNanos - beganNanos, nowNanos - puller.heardNanos()) >= CUT_OFF_NANOS;
+                && puller.contact.isLost(beganNanos, nowNanos);
     }
 
     /** The next step of another node's copy. If this throws, the copy may start again later. */

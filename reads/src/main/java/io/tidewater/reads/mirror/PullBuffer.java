@@ -24,9 +24,9 @@ final class PullBuffer {
     /** One answer of a replica: for each shard, the entries from a time on between two sets of positions. */
     record Chunk(Span span, long[] through, long since, boolean hasMore, List<byte[]> byShard) {}
 
-    /** What all of a hub's buffers may take together. The oldest chunks go first. */
+    /** What all of a node's buffers and {@link SharedPasses} may take together. The oldest entries go first. */
     static final class Budget {
-        private record Kept(PullBuffer buffer, long sizeBytes, long atNanos) {}
+        private record Kept(Queue<?> from, long sizeBytes, long atNanos) {}
 
         private final Queue<Kept> oldestFirst = new ArrayDeque<>();
         private long maxBytes;
@@ -48,15 +48,16 @@ final class PullBuffer {
             while (!oldestFirst.isEmpty()
                     && (usedBytes > maxBytes || nowNanos - oldestFirst.element().atNanos() > KEEP_NANOS)) {
                 Kept oldest = oldestFirst.remove();
-                oldest.buffer().chunks.remove();
+                oldest.from().remove();
                 usedBytes -= oldest.sizeBytes();
             }
         }
 
-        private void add(Kept kept) {
-            oldestFirst.add(kept);
-            usedBytes += kept.sizeBytes();
-            trim(kept.atNanos());
+        /** Counts the newest of a queue, from whose head it will remove. */
+        void add(Queue<?> from, long sizeBytes, long nowNanos) {
+            oldestFirst.add(new Kept(from, sizeBytes, nowNanos));
+            usedBytes += sizeBytes;
+            trim(nowNanos);
         }
     }
 
@@ -127,7 +128,7 @@ final class PullBuffer {
             Span ofMoved = new Span(Arrays.copyOf(partitions, moved), Arrays.copyOf(after, moved));
             chunks.add(new Chunk(ofMoved, Arrays.copyOf(through, moved), since, answer.hasMore(), answer.entries()));
             long items = (long) moved + answer.entries().size();
-            budget.add(new Budget.Kept(this, CHUNK_BYTES + ITEM_BYTES * items + answer.sizeBytes(), nowNanos));
+            budget.add(chunks, CHUNK_BYTES + ITEM_BYTES * items + answer.sizeBytes(), nowNanos);
         }
     }
 

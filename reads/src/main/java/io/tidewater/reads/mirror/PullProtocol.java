@@ -20,6 +20,9 @@ final class PullProtocol {
     /** Below this feature level a hub may not know of rounds, or say that entries from its buffer were cut short. */
     static final int LEVEL = 7;
 
+    /** A slow call is waited for, since one made in its place would queue behind it. {@link NodeWatch} tells when to give up sooner. */
+    static final long CALL_MILLIS = 30_000;
+
     /** Partitions in order, and the positions after which their rows are wanted. */
     record Span(int[] partitions, long[] after) {
         static Span of(BitSet wanted, long[] byPartition) {

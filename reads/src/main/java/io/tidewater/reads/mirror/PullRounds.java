@@ -1,5 +1,6 @@
 package io.tidewater.reads.mirror;
 
+import java.util.Comparator;
 import io.tidewater.reads.mirror.LedSets.Led;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Span;
@@ -21,7 +22,7 @@ final class PullRounds {
     /** A hub that fails after this long has only waited for its leaders. */
     private static final long STUCK_NANOS = 3 * HeldQuestion.PARTIAL_NANOS / 2;
 
-    /** If so many hubs have a partition's question, this node pulls it itself. */
+    /** So many hubs that are alive may have a partition's question. */
     private static final int MAX_HUBS = 2;
 
     /** A question that is under way. */
@@ -124,13 +125,14 @@ final class PullRounds {
         for (Led led : leaders.of(current)) {
             BitSet left = (BitSet) led.partitions().clone();
             left.and(wanted);
-            int tried = 0;
-            for (String hub : team.orderFor(led.leader())) {
-                if (!left.isEmpty() && !hubs.isAvoided(hub, nowNanos) && tried++ < MAX_HUBS) {
+            int alive = 0;
+            for (String hub : left.isEmpty() ? List.<String>of() : inTurn(team.orderFor(led.leader()), nowNanos)) {
+                if (!hubs.isGone(hub, nowNanos) && alive++ < MAX_HUBS) {
                     assign(left, hub, byHub);
                 }
             }
-            if (!left.isEmpty() && !isSelfResting) {
+            // Each mirror that pulls for itself costs every leader a call, so none does while a hub is alive.
+            if (alive == 0 && !isSelfResting) {
                 assign(left, hubs.self, byHub);
             }
         }
@@ -157,8 +159,8 @@ final class PullRounds {
         boolean isOfThisRound = pending.remove(ask);
         if (answer == null) {
             // Another hub would wait for the same leaders, and have them give their rows twice.
-            if (nowNanos - ask.atNanos < STUCK_NANOS || hubs.isGone(ask.hub, ask.atNanos, nowNanos)) {
-                hubs.avoid(ask.hub, nowNanos);
+            if (nowNanos - ask.atNanos < STUCK_NANOS) {
+ hubs.failed(ask.hub, nowNanos);
             }
             isSelfResting |= ask.hub.equals(hubs.self);
             return false;
@@ -191,6 +193,15 @@ final class PullRounds {
         return cursor.advance(ask.span, answer.through(), answer.proved(), answer.hasMore());
     }
 
+    /** Those that are avoided come last. */
+    private List<String> inTurn(List<String> order, long nowNanos) {
+        return order.isEmpty() || !hubs.isAvoided(order.getFirst(), nowNanos)
+                ? order
+                : order.stream()
+                        .sorted(Comparator.comparing(hub -> hubs.isAvoided(hub, nowNanos)))
+                        .toList();
+    }
+
     /** Gives a hub those of the partitions that it has not been asked for, and leaves the others. */
     private void assign(BitSet left, String hub, Map<String, BitSet> byHub) {
         BitSet given = (BitSet) left.clone();
@@ -208,7 +219,8 @@ final class PullRounds {
     private void markOverdue(long nowNanos, long lateNanos) {
         int silent = 0;
         for (Ask ask : pending) {
-            silent += isSilent(ask, nowNanos, lateNanos) ? 1 : 0;
+            hubs.check(ask.hub, ask.atNanos, nowNanos);
+ silent += isSilent(ask, nowNanos, lateNanos) ? 1 : 0;
         }
         // If most are silent the cluster is busy, and more questions would make it busier.
         long patienceNanos = 2 * silent > answers + pending.size() ? 8 * lateNanos : lateNanos;

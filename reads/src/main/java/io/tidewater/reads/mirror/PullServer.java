@@ -1,5 +1,9 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.core.Problem;
+import java.util.concurrent.atomic.LongAdder;
+import io.tidewater.reads.rows.RowLayout;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.Deadline;
@@ -27,104 +31,119 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Gives hubs the new rows of the partitions that this node leads, or follows for a leader that is late. */
 final class PullServer {
     /**
-     * Of the log, and of entries, for one part. An answer that is cut short proves nothing, so these hold a few seconds of a full leader's
+     * Of the log, for one pass. An answer that is cut short proves nothing, so this holds a few seconds of a full leader's
      * rows: with less, it could never prove its positions once its calls were slow. Reading so much takes some tens of milliseconds.
      */
     private static final long STEP_LOG_BYTES = 16 << 20;
 
-    private static final long STEP_BYTES = 4 << 20;
-
-    /** Once a reply has this much, its other parts get no entries. */
-    private static final long MAX_REPLY_BYTES = 8 << 20;
-
     private static final long SURVIVAL_MILLIS = 1_000;
-    private static final byte[] NO_ENTRIES = new byte[0];
+ private static final Result NO_TIME = new Result(null, Problem.of(ErrorCode.OVERLOADED, "This follower has no time to stand in"));
+    
 
     private final MirrorDependencies sources;
     private final PositionProver prover;
     private final EventExecutor loop;
+ private final LongAdder readBytes;
+ private final PullLoad load = new PullLoad(System.nanoTime());
 
     // Owned by the loop.
 
-    private final Bytes entries = new Bytes();
+    private final PullBuffer.Budget budget;
+ private final Map<HubFeed.Key, SharedPasses> passes = new HashMap<>();
+ private final Bytes entries = new Bytes();
     private final EntryExtractor.Buffers buffers = new EntryExtractor.Buffers();
 
-    PullServer(MirrorDependencies sources, EventExecutor loop) {
+    PullServer(MirrorDependencies sources, EventExecutor loop, PullBuffer.Budget budget) {
+ this.budget = budget;
         this.sources = sources;
         this.prover = new PositionProver(sources.node().nodeId(), sources.cluster(), sources.logs());
         this.loop = loop;
+ readBytes = sources.node().metrics().counter("mirror_read_bytes_total", "Entries that this node has made from its log for mirrors");
     }
 
     /** Any thread may call. */
     CompletableFuture<List<Result>> pull(PullProtocol.Parts call) {
         boolean isLeader = call.leader().equals(sources.node().nodeId());
-        Map<Long, CompletableFuture<ProvedPositions>> byTable = new HashMap<>();
-        AtomicLong replyBytes = new AtomicLong();
-        List<CompletableFuture<Result>> results = new ArrayList<>(call.parts().size());
-        for (Part part : call.parts()) {
-            results.add(byTable.computeIfAbsent(
-                            part.pull().encodedSubject().subject.tableId(), table -> prover.prove(table, call.leader()))
-                    .thenComposeAsync(positions -> answer(part, positions, isLeader, replyBytes), this::runOnLoop)
-                    .handle((answer, failure) -> failure == null ? Result.of(answer) : Result.failed(failure)));
+        if (!isLeader && !load.hasSpareTime(System.nanoTime())) {
+            return CompletableFuture.completedFuture(Collections.nCopies(call.parts().size(), NO_TIME));
         }
-        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+ Map<Long, CompletableFuture<ProvedPositions>> byTable = new HashMap<>();
+        List<CompletableFuture<PullLimit>> limits = new ArrayList<>(call.parts().size());
+        for (Part part : call.parts()) {
+            limits.add(byTable.computeIfAbsent(
+                            part.pull().encodedSubject().subject.tableId(), table -> prover.prove(table, call.leader()))
+                    .thenComposeAsync(positions -> limitOf(part, positions, isLeader), this::runOnLoop));
+        }
+        return CompletableFuture.allOf(limits.toArray(CompletableFuture<?>[]::new))
+                .handleAsync((_, _) -> answerAll(call.parts(), limits), this::runOnLoop);
     }
 
-    private CompletableFuture<Answer> answer(
-            Part part, ProvedPositions positions, boolean isLeader, AtomicLong replyBytes) {
-        PullLimit proof =
+    /** Forgets the subjects that nobody asks for, and returns whether any is left. */
+    boolean sweep(long nowNanos) {
+        passes.values().removeIf(some -> some.isIdle(nowNanos));
+        return !passes.isEmpty();
+    }
+
+    private CompletableFuture<PullLimit> limitOf(Part part, ProvedPositions positions, boolean isLeader) {
+        PullLimit limit =
                 PullLimit.of(part, positions, sources.cluster().state().incarnation(), isLeader);
         return sources.logs()
-                .await(proof.mustHaveSurvived(), Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
-                .thenApplyAsync(
-                        _ -> {
-                            Answer answer = read(part, proof, replyBytes.get() >= MAX_REPLY_BYTES);
-                            replyBytes.addAndGet(answer.sizeBytes());
-                            return answer;
-                        },
-                        this::runOnLoop);
+                .await(limit.mustHaveSurvived(), Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
+                .thenApply(_ -> limit);
     }
 
-    private Answer read(Part part, PullLimit proof, boolean isReplyFull) {
-        Span span = part.span();
-        long[] through = proof.through();
-        PositionRanges.Builder ranges = new PositionRanges.Builder();
-        for (int index = 0; index < through.length; index++) {
-            ranges.add(span.partitions()[index], span.after()[index], through[index]);
-        }
-        PositionRanges wanted = ranges.build();
-        if (wanted.isEmpty() || isReplyFull) {
-            return answer(span.after(), proof, wanted.isEmpty(), Collections.nCopies(part.shardCount(), NO_ENTRIES));
-        }
-        EncodedSubject encodedSubject = part.pull().encodedSubject();
-
-        entries.at = 0;
-        try (HotRows rows = sources.hotTier().pin(encodedSubject.subject.tableId(), wanted, STEP_LOG_BYTES)) {
-            PositionRanges covered = new EntryExtractor(encodedSubject.layout, buffers)
-                    .addHot(rows, part.pull().since(), entries, STEP_BYTES);
-            int range = 0;
-            for (int index = 0; index < through.length; index++) {
-                boolean isCovered = range < covered.size()
-                        && covered.partition(range) == span.partitions()[index]
-                        && covered.after(range) == span.after()[index];
-                through[index] = isCovered ? covered.through(range++) : span.after()[index];
+    private List<Result> answerAll(List<Part> parts, List<CompletableFuture<PullLimit>> limits) {
+        long beganNanos = System.nanoTime();
+ Result[] results = new Result[parts.size()];
+        SharedPasses.Allowance allowance = new SharedPasses.Allowance();
+        for (int index : SharedPasses.nearestFirst(parts)) {
+            try {
+                results[index] = Result.of(answer(parts.get(index), limits.get(index).join(), allowance));
+            } catch (RuntimeException e) {
+                results[index] = Result.failed(e);
             }
-            if (range == 0 || range < covered.size()) {
+        }
+        load.used(beganNanos, System.nanoTime());
+ return List.of(results);
+    }
+
+    private Answer answer(Part part, PullLimit limit, SharedPasses.Allowance allowance) {
+        long now = System.nanoTime();
+        HubFeed.Key key = SharedPasses.keyOf(part);
+        TablePlacement table = sources.cluster().state().tables().get(key.whole().subject.tableId());
+        if (table == null) {
+            throw new TidewaterException(ErrorCode.NOT_LEADER, "This node does not know the table");
+        }
+        return passes.computeIfAbsent(
+                        key, _ -> new SharedPasses(table.assignments().size(), budget, now))
+                .answer(part, limit, allowance, (wanted, since) -> read(key, wanted, since), now);
+    }
+
+    private SharedPasses.Pass read(HubFeed.Key key, PositionRanges wanted, long since) {
+        RowLayout layout = key.whole().layout;
+        entries.at = 0;
+        try (HotRows rows = sources.hotTier().pin(key.whole().subject.tableId(), wanted, STEP_LOG_BYTES)) {
+            PositionRanges covered =
+                    new EntryExtractor(layout, buffers).addHot(rows, since, entries, SharedPasses.MAX_ANSWER_BYTES);
+            if (!begins(covered, wanted)) {
                 throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The mirror's next rows have left the hot tier");
             }
-            return answer(
-                    through,
-                    proof,
-                    covered.equals(wanted),
-                    EntryExtractor.divide(encodedSubject.layout, entries, part.shardCount()));
+            readBytes.add(entries.at);
+            return new SharedPasses.Pass(covered, since, EntryExtractor.divide(layout, entries, key.shardCount()));
         } finally {
             buffers.trim();
         }
     }
 
-    private static Answer answer(long[] through, PullLimit proof, boolean isWhole, List<byte[]> byShard) {
-        return new Answer(through, isWhole ? proof.proved() : new BitSet(), !isWhole, byShard);
+    /** Whether there are covered ranges, and each is the start of a wanted one. */
+    private static boolean begins(PositionRanges covered, PositionRanges wanted) {
+        int range = 0;
+        for (int index = 0; index < wanted.size() && range < covered.size(); index++) {
+            if (covered.partition(range) == wanted.partition(index) && covered.after(range) == wanted.after(index)) {
+                range++;
+            }
+        }
+        return range > 0 && range == covered.size();
     }
 
     /** A proof that had to wait comes on the log's thread. */

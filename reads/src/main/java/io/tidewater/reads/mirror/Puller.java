@@ -40,14 +40,15 @@ final class Puller {
     private static final int GAPS_IN_BUDGET = 8;
 
     private static final int MAX_TEAM = 8;
-    private static final long ASK_MILLIS = HeldQuestion.MAX_HOLD_MILLIS + 1_000;
+    
 
     final EventExecutor loop;
     final HubChoice hubs;
+ final Contact contact;
+ final Hub own;
 
     private final MirrorDependencies sources;
     private final Peers peers;
-    private final Hub own;
     private final TickBatcher starts;
     private final Executor gapLoader;
     private final LongAdder gaps;
@@ -58,7 +59,7 @@ final class Puller {
     private ClusterState teamsState = ClusterState.UNKNOWN;
     private Team common = alone;
     private Team neighbours = alone;
-    private long heardNanos = System.nanoTime();
+    
 
     /** For the pulled entries that all its mirrors keep for other nodes' copies. */
     final SpareMemory copyMemory;
@@ -73,7 +74,9 @@ final class Puller {
         this.sources = sources;
         this.loop = loop;
         peers = sources.node().peers();
-        own = new Hub(sources, loop, () -> heardNanos = System.nanoTime());
+        NodeWatch watch = new NodeWatch(peers::silentMillis);
+ contact = new Contact(watch);
+ own = new Hub(sources, loop, watch, contact);
         starts = new TickBatcher(loop);
         Metrics metrics = sources.node().metrics();
         rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked for new rows");
@@ -82,10 +85,10 @@ final class Puller {
         gaps = metrics.counter("mirror_gaps_total", "Times that a mirror has read from files what it had missed");
         LongAdder reroutes = metrics.counter(
                 "mirror_reroutes_total", "Times that a hub was passed by since it failed or was silent");
-        hubs = new HubChoice(sources.node().nodeId(), reroutes::increment, System.nanoTime());
+        hubs = new HubChoice(sources.node().nodeId(), watch, reroutes::increment, System.nanoTime());
         peers.serve(PullProtocol.WAITING, (_, hub) -> {
-            heardNanos = System.nanoTime();
-            hubs.heard(hub, heardNanos);
+            contact.heard();
+ hubs.heard(hub, System.nanoTime());
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
     }
@@ -100,10 +103,7 @@ final class Puller {
         return hedgeDelay.nanos() + NOTICE_NANOS;
     }
 
-    /** When another node last answered a question. */
-    long heardNanos() {
-        return heardNanos;
-    }
+    
 
     /** Half of a round's partitions were proved in this time. */
     void noteUsual(long nanos) {
@@ -152,8 +152,7 @@ final class Puller {
             return own.ask(question, hub);
         }
         questions.increment();
-        CompletableFuture<Answer> answer = peers.call(hub, PullProtocol.ASK, question, ASK_MILLIS);
-        answer.thenRun(() -> heardNanos = System.nanoTime());
+        CompletableFuture<Answer> answer = contact.calling(hub, peers.call(hub, PullProtocol.ASK, question, PullProtocol.CALL_MILLIS));
         return sources.cluster().featureLevel() >= PullProtocol.LEVEL ? answer : answer.thenApply(Answer::torn);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.spi.node.Metrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.DefaultEventLoop;
@@ -38,7 +39,7 @@ class PullServerTest {
         });
         PartitionLogs logs = answering(PartitionLogs.class, () -> CompletableFuture.completedFuture(new long[1]));
         NodeContext node = new NodeContext(
-                "n1", 1, null, 1, 0, null, null, null, null, MemoryPool.ofNode(1L << 30), new AtomicLong());
+                "n1", 1, null, 1, 0, null, new Metrics(), null, null, MemoryPool.ofNode(1L << 30), new AtomicLong());
         EncodedSubject encodedSubject = EncodedSubject.of(
                 new Subject(1, 1, 0, null, List.of(new Column(3, "k", ColumnType.BIGINT, true)), 0, -1, 0, 1));
         try {
@@ -46,7 +47,7 @@ class PullServerTest {
                     new MirrorProtocol.Pull(encodedSubject, 1, Subject.ALWAYS),
                     new PullProtocol.Span(new int[1], new long[1]),
                     1);
-            assertThat(new PullServer(new MirrorDependencies(node, cluster, logs, null, null, null), loop)
+            assertThat(new PullServer(new MirrorDependencies(node, cluster, logs, null, null, null), loop, new PullBuffer.Budget(0))
                             .pull(new PullProtocol.Parts("n1", List.of(part))))
                     .isCompletedWithValueMatching(results -> results.getFirst().problem() != null);
             assertThat(wasOnLoop).isTrue();

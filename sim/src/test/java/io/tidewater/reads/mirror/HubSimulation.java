@@ -1,5 +1,6 @@
 package io.tidewater.reads.mirror;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.tidewater.reads.mirror.SimulatedTable.PARTITIONS;
 
 import io.tidewater.core.ErrorCode;
@@ -51,11 +52,14 @@ final class HubSimulation {
     /** Every replica takes from half of this to twice as long, as when its machine is full. */
     int busyMillis;
 
-    /** What a replica's one thread takes for each row that it passes over, once for each part of a pull. */
+    /** What a replica's one thread takes for each row that it passes over. It works for callers that have given up, too. */
     int microsPerRow;
 
     /** The most that a call to a hub, and that hub's signs of life, wait for its thread. */
     int hubDelayMillis;
+
+    /** The most that an answer waits for its mirror's thread. */
+    int mirrorDelayMillis;
 
     /** No follower can while a zone is down, since that takes both. */
     boolean canVouch = true;
@@ -68,6 +72,7 @@ final class HubSimulation {
     double jitteryShare;
 
     int ownParts;
+ int selfAsks;
     long longestRoundMillis;
 
     private final Random random;
@@ -77,9 +82,11 @@ final class HubSimulation {
             new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
     private final Map<String, SimulatedHub> hubs = new LinkedHashMap<>();
     private final Map<String, Long> busyUntilNanos = new HashMap<>();
-    private final List<SimulatedMirror> mirrors = new ArrayList<>();
+    private final Map<String, PullLoad> loads = new HashMap<>();
+ private final List<SimulatedMirror> mirrors = new ArrayList<>();
     private final HubChoice.Team team = new HubChoice.Team(HUBS);
-    private final long bufferBytes;
+    /** For each hub and replica that is made from now on. */
+ long bufferBytes;
     private long now;
     private long eventCount;
     private long roundCount;
@@ -123,6 +130,18 @@ final class HubSimulation {
         return this;
     }
 
+    /** How often replicas have passed over the mean row. */
+    double passesPerRow() {
+        return (double) table.rowsRead / table.rowCount;
+    }
+
+    /** Also of those that have not ended. */
+    long oldestRoundMillis() {
+        return mirrors.stream()
+                .mapToLong(mirror -> mirror.rounds.isOpen() ? (now - mirror.beganNanos) / MILLI : 0)
+                .reduce(longestRoundMillis, Math::max);
+    }
+
     private void injectFault() {
         if (happens(100)) {
             table.changeLeader(random.nextInt(4) == 0);
@@ -156,23 +175,40 @@ final class HubSimulation {
         }
     }
 
+    private NodeWatch watchFrom(String from) {
+        Map<String, Long> probedNanos = new HashMap<>();
+        return new NodeWatch(to -> frozen.contains(to) || frozen.contains(from + " " + to)
+                ? (now - probedNanos.computeIfAbsent(to, _ -> now)) / MILLI
+                : 0);
+    }
+
     private void serve(HubFeed.Request request, Consumer<List<Result>> hear) {
         String node = request.source().node();
-        if (!canVouch && !request.source().isLeader()) {
+        
+        long waitNanos = busyUntilNanos.getOrDefault(node, now) - now;
+        if (waitNanos >= MILLI) {
+            after(waitNanos, () -> serve(request, hear));
+            return;
+        }
+        PullLoad load = loads.computeIfAbsent(node, _ -> new PullLoad(now));
+        if (!request.source().isLeader() && !(canVouch && load.hasSpareTime(now))) {
             hear.accept(Collections.nCopies(request.items().size(), LOST));
             return;
         }
-        List<Result> results = table.answer(request);
-        long doneNanos = Math.max(now, busyUntilNanos.getOrDefault(node, now));
-        for (HubFeed.Item item : microsPerRow == 0 ? List.<HubFeed.Item>of() : request.items()) {
-            doneNanos += 1_000L * microsPerRow * table.rowsAfter(item.part().span());
-        }
+        long before = table.rowsRead;
+        List<Result> results = table.answer(request, bufferBytes, now);
+        long doneNanos = now + Math.max(0, waitNanos) + 1_000L * microsPerRow * (table.rowsRead - before);
         busyUntilNanos.put(node, doneNanos);
+ load.used(now + Math.max(0, waitNanos), doneNanos);
         afterIfAny(doneNanos - now, () -> hear.accept(results));
     }
 
     private void onBusyHub(Runnable work) {
         afterIfAny(hubDelayMillis == 0 ? 0 : MILLI * random.nextInt(hubDelayMillis / 2, hubDelayMillis), work);
+    }
+
+    private void afterUpTo(int millis, Runnable work) {
+        afterIfAny(millis == 0 ? 0 : MILLI * random.nextInt(millis), work);
     }
 
     private void afterIfAny(long nanos, Runnable work) {
@@ -207,9 +243,11 @@ final class HubSimulation {
         final Map<HubFeed.Key, HubFeed> feeds = new LinkedHashMap<>();
         final PullBuffer.Budget budget = new PullBuffer.Budget(bufferBytes);
         final List<Consumer<Result>> callers = new ArrayList<>();
-        List<Assignment> known = table.assignments;
+        final NodeWatch watch;
+ List<Assignment> known = table.assignments;
 
-        SimulatedHub(String name) {
+ SimulatedHub(String name) {
+ watch = watchFrom(name);
             this.name = name;
         }
 
@@ -224,7 +262,7 @@ final class HubSimulation {
             };
             callers.add(caller);
             HubFeed feed = feeds.computeIfAbsent(
-                    HubFeed.Key.of(question.pull()), key -> new HubFeed(key, PARTITIONS, budget, now));
+                    HubFeed.Key.of(question.pull()), key -> new HubFeed(key, PARTITIONS, budget, watch, now));
             feed.add(new HeldQuestion(question, asker, PARTITIONS, now, caller));
             feed.reply(now, false);
         }
@@ -254,15 +292,20 @@ final class HubSimulation {
                 ownParts += (int) request.items().stream()
                         .filter(item -> item.only() != null)
                         .count();
+                List<Result> lost = Collections.nCopies(request.items().size(), LOST);
+                AtomicBoolean isOver = new AtomicBoolean();
                 Consumer<List<Result>> hear = results -> deliver(() -> {
-                    feed.take(request, results, now);
-                    advance(feed);
+                    if (!isOver.getAndSet(true)) {
+                        feed.take(request, results, now);
+                        advance(feed);
+                    }
                 });
+                after(PullProtocol.CALL_MILLIS * MILLI, () -> hear.accept(lost));
                 call(
                         name,
                         request.source().node(),
                         () -> after(MILLI * delayMillis(request.source()), () -> serve(request, hear)),
-                        () -> hear.accept(Collections.nCopies(request.items().size(), LOST)));
+ () -> hear.accept(lost));
             }
         }
     }
@@ -286,7 +329,7 @@ final class HubSimulation {
         SimulatedMirror(int index) {
             this.index = index;
             name = "m" + index % NODES;
-            choice = index < NODES ? new HubChoice(name, () -> {}, now) : mirrors.get(index % NODES).choice;
+            choice = index < NODES ? new HubChoice(name, watchFrom(name), () -> {}, now) : mirrors.get(index % NODES).choice;
             pull = new MirrorProtocol.Pull(
                     table.encodedSubject(index % SimulatedTable.SHARDS),
                     SimulatedTable.INCARNATION,
@@ -317,12 +360,13 @@ final class HubSimulation {
         void ask() {
             for (PullRounds.Ask ask :
                     rounds.isOpen() ? rounds.due(known, team, now, 2 * LATE) : List.<PullRounds.Ask>of()) {
-                Question question = new Question(pull, ask.span(), needsProof, team.has(ask.hub()), round);
+                selfAsks += ask.hub().equals(name) ? 1 : 0;
+ Question question = new Question(pull, ask.span(), needsProof, team.has(ask.hub()), round);
                 call(
                         name,
                         ask.hub(),
                         () -> onBusyHub(() -> hubs.computeIfAbsent(ask.hub(), SimulatedHub::new)
-                                .ask(question, name, result -> hear(ask, result))),
+                                .ask(question, name, result -> afterUpTo(mirrorDelayMillis, () -> hear(ask, result)))),
                         () -> hear(ask, LOST));
             }
         }

@@ -129,6 +129,32 @@ class PullRoundsTest {
         assertThat(simulation.followerAsks).isEqualTo(followerAsks);
     }
 
+    /**
+     * As measured on full nodes of one core: a single pass over the new rows takes about a third of what a leader's thread gets, a hub's
+     * buffer holds a second, and hubs and mirrors wait for their threads for about as long.
+     */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void inASurgeRoundsGoOnAndTheLogIsReadAboutOnce(long seed) {
+        HubSimulation simulation = new HubSimulation(seed, 18, false);
+        simulation.bufferBytes = 64 << 10;
+        simulation.vouchMillis = 30;
+        simulation.run(500).microsPerRow = 300;
+        simulation.hubDelayMillis = 1_200;
+        simulation.mirrorDelayMillis = 1_500;
+
+        simulation.run(30_000);
+        assertThat(simulation.oldestRoundMillis()).isLessThan(10_000);
+        assertThat(simulation.passesPerRow()).isLessThan(1.5);
+        assertThat(simulation.selfAsks).isZero();
+
+        simulation.microsPerRow = 50;
+        simulation.hubDelayMillis = 0;
+        simulation.mirrorDelayMillis = 0;
+        simulation.run(5_000).longestRoundMillis = 0;
+ assertThat(simulation.run(1_000).oldestRoundMillis()).isLessThan(40);
+    }
+
     @Test
     void aLateLeaderWhoseFollowersCannotVouchReadsOnceForAllMirrors() {
         HubSimulation simulation = withBusyReplicas(5);
@@ -215,7 +241,7 @@ class PullRoundsTest {
     }
 
     private static PullRounds begun() {
-        PullRounds rounds = new PullRounds(new long[2], new HubChoice("self", () -> {}, 0));
+        PullRounds rounds = new PullRounds(new long[2], new HubChoice("self", new NodeWatch(_ -> 0), () -> {}, 0));
         rounds.begin();
         return rounds;
     }
@@ -232,7 +258,7 @@ class PullRoundsTest {
         MirrorProtocol.Pull pull = new MirrorProtocol.Pull(new SimulatedTable(new Random(1)).encodedSubject(0), 1, 0);
         PullProtocol.Span all =
                 new PullProtocol.Span(IntStream.range(0, partitionCount).toArray(), new long[partitionCount]);
-        HubFeed feed = new HubFeed(HubFeed.Key.of(pull), partitionCount, new PullBuffer.Budget(1 << 20), 0);
+        HubFeed feed = new HubFeed(HubFeed.Key.of(pull), partitionCount, new PullBuffer.Budget(1 << 20), new NodeWatch(_ -> 0), 0);
         feed.add(new HeldQuestion(
                 new PullProtocol.Question(pull, all, true, true, 1L), "m", partitionCount, 0, _ -> {}));
         feed.tick();

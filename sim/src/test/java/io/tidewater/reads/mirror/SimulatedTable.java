@@ -1,5 +1,8 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.core.PositionRanges;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
@@ -23,7 +26,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A table's replicated rows, and replicas that answer pulls of them by the real {@link PullLimit}. An entry is a row's number. */
+/** A table's replicated rows, and replicas that answer pulls of them by the real {@link PullLimit} and {@link SharedPasses}. An entry is a row's number. */
 final class SimulatedTable {
     static final int PARTITIONS = 9;
     static final int SHARDS = 3;
@@ -34,11 +37,16 @@ final class SimulatedTable {
 
     record Row(int number, int shard, long time, int schemaVersion) {}
 
-    private final Random random;
+    private record Replica(PullBuffer.Budget budget, Map<HubFeed.Key, SharedPasses> passes) {}
+
+ private final Random random;
     private final List<NavigableMap<Long, Row>> logs = Stream.<NavigableMap<Long, Row>>generate(TreeMap::new)
             .limit(PARTITIONS)
             .toList();
-    private int rowCount;
+    private final Map<String, Replica> replicas = new HashMap<>();
+
+ int rowCount;
+ long rowsRead;
 
     final long[] replicated = new long[PARTITIONS];
     final BitSet lostRows = new BitSet();
@@ -89,18 +97,13 @@ final class SimulatedTable {
         return logs.get(partition).subMap(after, false, through, true).values();
     }
 
-    /** Of one epoch. */
-    long rowsAfter(PullProtocol.Span span) {
-        return IntStream.range(0, span.after().length)
-                .mapToLong(index -> replicated[span.partitions()[index]] - span.after()[index])
-                .sum();
-    }
+    
 
     boolean hasSurvived(int partition, long position) {
         return Position.index(position) == 0 || logs.get(partition).containsKey(position);
     }
 
-    List<Result> answer(HubFeed.Request request) {
+    List<Result> answer(HubFeed.Request request, long bufferBytes, long nowNanos) {
         long[] positions = new long[PARTITIONS];
         Arrays.setAll(
                 positions,
@@ -111,55 +114,63 @@ final class SimulatedTable {
                                 && !(isFickle && random.nextInt(30) == 0)
                         ? replicated[partition]
                         : ProvedPositions.UNPROVED);
-        List<Result> results = new ArrayList<>();
-        for (HubFeed.Item item : request.items()) {
+        Replica replica = replicas.computeIfAbsent(
+                request.source().node(), _ -> new Replica(new PullBuffer.Budget(bufferBytes), new HashMap<>()));
+        List<Part> parts = request.items().stream().map(HubFeed.Item::part).toList();
+        Result[] results = new Result[parts.size()];
+        SharedPasses.Allowance allowance = new SharedPasses.Allowance();
+        for (int index : SharedPasses.nearestFirst(parts)) {
+            Part part = parts.get(index);
+            HubFeed.Key key = SharedPasses.keyOf(part);
             try {
-                PullLimit proof = PullLimit.of(
-                        item.part(),
+                PullLimit limit = PullLimit.of(
+                        part,
                         new ProvedPositions(positions, schemaVersion),
                         INCARNATION,
                         request.source().isLeader());
-                results.add(Result.of(read(item.part(), proof)));
+                if (!limit.mustHaveSurvived().stream().allMatch(mark -> hasSurvived(mark.partition(), mark.position()))) {
+                    throw new TidewaterException(ErrorCode.POSITION_LOST, "The position was lost");
+                }
+                results[index] = Result.of(replica.passes()
+                        .computeIfAbsent(key, _ -> new SharedPasses(PARTITIONS, replica.budget(), nowNanos))
+                        .answer(part, limit, allowance, (wanted, since) -> read(wanted, since, key), nowNanos));
             } catch (TidewaterException e) {
-                results.add(Result.failed(e));
+                results[index] = Result.failed(e);
             }
         }
-        return results;
+        return List.of(results);
     }
 
-    private Answer read(Part part, PullLimit proof) {
-        if (!proof.mustHaveSurvived().stream().allMatch(mark -> hasSurvived(mark.partition(), mark.position()))) {
-            throw new TidewaterException(ErrorCode.POSITION_LOST, "The position was lost");
-        }
-        Subject subject = part.pull().encodedSubject().subject;
+    private SharedPasses.Pass read(PositionRanges wanted, long since, HubFeed.Key key) {
         boolean isWhole = !isFickle || random.nextInt(10) > 0;
-        long[] through = proof.through();
+        PositionRanges.Builder covered = new PositionRanges.Builder();
         List<ByteArrayOutputStream> byShard = Stream.generate(ByteArrayOutputStream::new)
-                .limit(part.shardCount())
+                .limit(key.shardCount())
                 .toList();
-        for (int index = 0; index < through.length; index++) {
-            int partition = part.span().partitions()[index];
-            long after = part.span().after()[index];
+        for (int range = 0; range < wanted.size(); range++) {
+            int partition = wanted.partition(range);
+            long after = wanted.after(range);
+            long through = wanted.through(range);
             if (!isWhole) {
-                List<Long> ends = new ArrayList<>(logs.get(partition)
-                        .subMap(after, false, through[index], true)
-                        .keySet());
-                ends.add(after);
-                through[index] = ends.get(random.nextInt(ends.size()));
+                List<Long> ends = new ArrayList<>(
+                        logs.get(partition).subMap(after, false, through, true).keySet());
+                ends.add(range == 0 ? through : after);
+                through = ends.get(random.nextInt(ends.size()));
             }
-            for (Row row : rows(partition, after, through[index])) {
-                if (row.time() >= part.pull().since() && row.shard() % subject.shardCount() == subject.shard()) {
-                    byShard.get(row.shard() % part.shardCount())
+            covered.add(partition, after, through);
+            for (Row row : rows(partition, after, through)) {
+                rowsRead++;
+                if (row.time() >= since) {
+                    byShard.get(row.shard() % key.shardCount())
                             .writeBytes(ByteBuffer.allocate(Integer.BYTES)
                                     .putInt(row.number())
                                     .array());
                 }
             }
         }
-        return new Answer(
-                through,
-                isWhole ? proof.proved() : new BitSet(),
-                !isWhole,
+        return new SharedPasses.Pass(
+                covered.build(),
+                since,
                 byShard.stream().map(ByteArrayOutputStream::toByteArray).toList());
     }
 

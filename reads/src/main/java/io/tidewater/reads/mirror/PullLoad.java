@@ -1,0 +1,36 @@
+package io.tidewater.reads.mirror;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets a replica stand in for a leader only with time to spare. It leads partitions itself, so otherwise it would become late too, and its
+ * own followers would be asked in turn. Time that its thread waits for a core counts as used. It reads no clock. One thread
+ * notes its time, and any may ask.
+ */
+final class PullLoad {
+    private static final double MAX_USED_SHARE = 0.2;
+    private static final double MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private volatile double usedShare;
+    private volatile long notedNanos;
+
+    PullLoad(long nowNanos) {
+        notedNanos = nowNanos;
+    }
+
+    /** It has answered a call between these times. */
+    void used(long fromNanos, long toNanos) {
+        usedShare = 1 - (1 - shareAt(fromNanos)) * Math.exp((fromNanos - toNanos) / MEMORY_NANOS);
+        notedNanos = toNanos;
+    }
+
+    boolean hasSpareTime(long nowNanos) {
+ return shareAt(nowNanos) <= MAX_USED_SHARE;
+ }
+
+    private double shareAt(long nanos) {
+        return usedShare * Math.exp(Math.min(0, notedNanos - nanos) / MEMORY_NANOS);
+    }
+}
