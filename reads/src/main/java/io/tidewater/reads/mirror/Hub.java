@@ -1,7 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import java.util.IdentityHashMap;
-import java.util.function.LongSupplier;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -27,6 +25,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +59,8 @@ final class Hub {
     private final EventExecutor loop;
     private final PullServer own;
     private final NodeWatch watch;
- private final Contact contact;
- private final IdentityHashMap<CompletableFuture<?>, Call> underWay = new IdentityHashMap<>();
+    private final Contact contact;
+    private final IdentityHashMap<CompletableFuture<?>, Call> underWay = new IdentityHashMap<>();
     private final TickBatcher ticks;
     private final PullBuffer.Budget budget;
     private final HeapBudget positions;
@@ -76,19 +76,19 @@ final class Hub {
     private @Nullable Future<?> poll;
     private long pollNanos;
     private boolean isTickDue;
- private volatile boolean isSweepDue;
- private LongSupplier idleBytes = () -> 0;
+    private volatile boolean isSweepDue;
+    private LongSupplier idleBytes = () -> 0;
 
     Hub(MirrorDependencies sources, EventExecutor loop, NodeWatch watch, Contact contact) {
         this.sources = sources;
         this.loop = loop;
         this.watch = watch;
- this.contact = contact;
+        this.contact = contact;
         peers = sources.node().peers();
-        
+
         ticks = new TickBatcher(loop);
         budget = new PullBuffer.Budget(bufferBytes(sources));
- own = new PullServer(sources, loop, budget);
+        own = new PullServer(sources, loop, budget);
         long halfBytes = sources.node().bytesFor(MemoryShare.QUESTIONS_AT_HUB) / 2;
         positions = sources.node().memory().newBudget(halfBytes, MAX_HELD_BYTES);
         entries = sources.node().memory().newSpare(halfBytes, MAX_HELD_BYTES).newLoan();
@@ -99,11 +99,11 @@ final class Hub {
         misses = metrics.counter(
                 "mirror_hub_misses_total", "Parts of pulls for one mirror that a hub's buffer could not serve");
         peers.serve(PullProtocol.PULL, (parts, _) -> {
- if (!isSweepDue) {
- loop.execute(this::sweepSoon);
- }
- return own.pull(parts);
- });
+            if (!isSweepDue) {
+                loop.execute(this::sweepSoon);
+            }
+            return own.pull(parts);
+        });
         peers.serve(PullProtocol.ASK, this::ask);
     }
 
@@ -232,16 +232,12 @@ final class Hub {
                         .copy();
         underWay.put(call, new Call(source.node(), System.nanoTime()));
         call.whenCompleteAsync(
-                        (results, failure) -> {
-                            underWay.remove(call);
-                            onAnswer.run();
-                            hear(
-                                    requests,
-                                    failure == null
-                                            ? results
-                                            : Collections.nCopies(all.size(), Result.failed(failure)));
-                        },
-                        loop);
+                (results, failure) -> {
+                    underWay.remove(call);
+                    onAnswer.run();
+                    hear(requests, failure == null ? results : Collections.nCopies(all.size(), Result.failed(failure)));
+                },
+                loop);
     }
 
     private void hear(List<Request> requests, List<Result> results) {

@@ -1,12 +1,12 @@
 package io.tidewater.reads.mirror;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TokenBucket;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -17,8 +17,6 @@ import java.util.stream.IntStream;
 final class HubChoice {
     /** As long as the budget takes to allow it again, so that one slow hub can be avoided all the time. */
     private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(4);
-
-    
 
     // Under overload every hub is late now and then, and each change has leaders send their rows to one more.
     private static final int SPARE_HEDGES = 1;
@@ -60,11 +58,11 @@ final class HubChoice {
     private final Map<String, Long> avoidedUntilNanos = new HashMap<>();
     private final Map<String, Long> heardNanos = new HashMap<>();
     private final Set<String> gone = new HashSet<>();
- private final NodeWatch watch;
- private final TokenBucket passes;
+    private final NodeWatch watch;
+    private final TokenBucket passes;
 
     HubChoice(String self, NodeWatch watch, Runnable onAvoid, long nowNanos) {
- this.watch = watch;
+        this.watch = watch;
         passes = new TokenBucket(SPARE_HEDGES, HEDGES_PER_SECOND, nowNanos);
 
         this.onAvoid = onAvoid;
@@ -73,7 +71,7 @@ final class HubChoice {
 
     void heard(String hub, long nowNanos) {
         heardNanos.put(hub, nowNanos);
- gone.remove(hub);
+        gone.remove(hub);
     }
 
     /** For how long a hub that was asked at some time has given no sign of life. */
@@ -88,10 +86,7 @@ final class HubChoice {
         long heardAtNanos = heardNanos.getOrDefault(hub, askedNanos - 2 * AVOID_NANOS);
         Long untilNanos = avoidedUntilNanos.get(hub);
         boolean isSilentSinceAvoided = untilNanos != null && untilNanos - AVOID_NANOS - heardAtNanos > 0;
-        return isAvoided(hub, nowNanos)
-                || isSilentSinceAvoided
- || gone.contains(hub)
-                || passes.tryTake(nowNanos);
+        return isAvoided(hub, nowNanos) || isSilentSinceAvoided || gone.contains(hub) || passes.tryTake(nowNanos);
     }
 
     /** Finds out whether the node of a hub that owes an answer from that time is gone. */

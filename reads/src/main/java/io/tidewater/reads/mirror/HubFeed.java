@@ -46,8 +46,6 @@ final class HubFeed {
 
     private static final long FOLLOWERS_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    
-
     private static final int MAX_ROUNDS = 1_024;
     private static final BitSet NO_PROOFS = new BitSet();
 
@@ -79,8 +77,8 @@ final class HubFeed {
     final Key key;
 
     private final PullBuffer buffer;
- private final NodeWatch watch;
- private final EarliestTime earliest;
+    private final NodeWatch watch;
+    private final EarliestTime earliest;
     private final LedSets leaders = new LedSets();
     private final LeaderPatience patience = new LeaderPatience();
     private final LeaderPace pace = new LeaderPace();
@@ -110,10 +108,8 @@ final class HubFeed {
 
     private long questionNanos;
 
-    
-
     HubFeed(Key key, int partitionCount, PullBuffer.Budget budget, NodeWatch watch, long nowNanos) {
- this.watch = watch;
+        this.watch = watch;
         this.key = key;
         buffer = new PullBuffer(partitionCount, budget);
         questionNanos = nowNanos;
@@ -195,7 +191,7 @@ final class HubFeed {
             }
         }
         boolean isBusy = pace.isBusy(leaderCount, nowNanos);
- areManyLate = isBusy || late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
+        areManyLate = isBusy || late.size() > Math.max(FEW_LEADERS, leaderCount / 3);
         failed.forEach(led -> askFollowers(led, current, nowNanos, lateNanos, requests));
         for (Led led : late) {
             if (!sparesFollowersOf(led.leader(), nowNanos)
@@ -362,10 +358,7 @@ final class HubFeed {
         BitSet forAll = new BitSet();
         Source leader = new Source(source.leader(), source.leader());
         boolean readsMisses = !isOverlap
-                && (source.isLeader()
-                        || !isBusy
-                        || resting.contains(leader)
-                        || isGone(source.leader(), nowNanos));
+                && (source.isLeader() || !isBusy || resting.contains(leader) || isGone(source.leader(), nowNanos));
         boolean mayGoApart = !source.isLeader() && !isBusy;
         long placesApart = mayGoApart
                 ? MAX_APART - held.stream().filter(one -> !one.apart.isEmpty()).count()

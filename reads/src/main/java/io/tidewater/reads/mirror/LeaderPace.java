@@ -12,10 +12,8 @@ final class LeaderPace {
     private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    
-
     /** By leader, when its last call ended, if that was slow. */
- private final Map<String, Long> slowCalls = new HashMap<>();
+    private final Map<String, Long> slowCalls = new HashMap<>();
 
     void note(String leader, long tookNanos, long nowNanos) {
         if (tookNanos >= BUSY_NANOS) {

@@ -54,7 +54,6 @@ final class Mirror implements MirrorMemory {
     private static final long MAX_WEIGHED_MILLIS = 40_000;
     private static final long LEAST_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    
 
     final EncodedSubject encodedSubject;
     final long incarnation;
@@ -194,9 +193,7 @@ final class Mirror implements MirrorMemory {
 
     /** Whether its round is stuck because no other node answers this one. The general path then sends the client elsewhere. */
     boolean isCutOff(long nowNanos) {
-        return inRound
-                && !rounds.isSuspended()
-                && puller.contact.isLost(beganNanos, nowNanos);
+        return inRound && !rounds.isSuspended() && puller.contact.isLost(beganNanos, nowNanos);
     }
 
     /** The next step of another node's copy. If this throws, the copy may start again later. */

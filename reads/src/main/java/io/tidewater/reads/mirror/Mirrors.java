@@ -83,7 +83,7 @@ final class Mirrors {
     Mirrors(MirrorDependencies sources, Puller puller, Executor loaders) {
         this.loop = puller.loop;
         this.sources = sources;
- puller.own.borrowFrom(() -> maxBytes() - usedBytes);
+        puller.own.borrowFrom(() -> maxBytes() - usedBytes);
         this.dependencies = new MirrorBuilder.Dependencies(
                 sources,
                 puller,

@@ -1,7 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,8 +25,8 @@ final class PullLoad {
     }
 
     boolean hasSpareTime(long nowNanos) {
- return shareAt(nowNanos) <= MAX_USED_SHARE;
- }
+        return shareAt(nowNanos) <= MAX_USED_SHARE;
+    }
 
     private double shareAt(long nanos) {
         return usedShare * Math.exp(Math.min(0, notedNanos - nanos) / MEMORY_NANOS);

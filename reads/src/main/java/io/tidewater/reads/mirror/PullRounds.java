@@ -1,6 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import java.util.Comparator;
 import io.tidewater.reads.mirror.LedSets.Led;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Span;
@@ -8,6 +7,7 @@ import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -160,7 +160,7 @@ final class PullRounds {
         if (answer == null) {
             // Another hub would wait for the same leaders, and have them give their rows twice.
             if (nowNanos - ask.atNanos < STUCK_NANOS) {
- hubs.failed(ask.hub, nowNanos);
+                hubs.failed(ask.hub, nowNanos);
             }
             isSelfResting |= ask.hub.equals(hubs.self);
             return false;
@@ -220,7 +220,7 @@ final class PullRounds {
         int silent = 0;
         for (Ask ask : pending) {
             hubs.check(ask.hub, ask.atNanos, nowNanos);
- silent += isSilent(ask, nowNanos, lateNanos) ? 1 : 0;
+            silent += isSilent(ask, nowNanos, lateNanos) ? 1 : 0;
         }
         // If most are silent the cluster is busy, and more questions would make it busier.
         long patienceNanos = 2 * silent > answers + pending.size() ? 8 * lateNanos : lateNanos;

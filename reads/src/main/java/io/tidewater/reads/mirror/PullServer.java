@@ -1,32 +1,29 @@
 package io.tidewater.reads.mirror;
 
-import io.tidewater.core.Problem;
-import java.util.concurrent.atomic.LongAdder;
-import io.tidewater.reads.rows.RowLayout;
-import io.tidewater.spi.cluster.TablePlacement;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Part;
 import io.tidewater.reads.mirror.PullProtocol.Result;
-import io.tidewater.reads.mirror.PullProtocol.Span;
 import io.tidewater.reads.rows.EntryExtractor;
+import io.tidewater.reads.rows.RowLayout;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.stage.PositionProver;
 import io.tidewater.spi.stage.ProvedPositions;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Gives hubs the new rows of the partitions that this node leads, or follows for a leader that is late. */
 final class PullServer {
@@ -37,37 +34,40 @@ final class PullServer {
     private static final long STEP_LOG_BYTES = 16 << 20;
 
     private static final long SURVIVAL_MILLIS = 1_000;
- private static final Result NO_TIME = new Result(null, Problem.of(ErrorCode.OVERLOADED, "This follower has no time to stand in"));
-    
+    private static final Result NO_TIME =
+            new Result(null, Problem.of(ErrorCode.OVERLOADED, "This follower has no time to stand in"));
 
     private final MirrorDependencies sources;
     private final PositionProver prover;
     private final EventExecutor loop;
- private final LongAdder readBytes;
- private final PullLoad load = new PullLoad(System.nanoTime());
+    private final LongAdder readBytes;
+    private final PullLoad load = new PullLoad(System.nanoTime());
 
     // Owned by the loop.
 
     private final PullBuffer.Budget budget;
- private final Map<HubFeed.Key, SharedPasses> passes = new HashMap<>();
- private final Bytes entries = new Bytes();
+    private final Map<HubFeed.Key, SharedPasses> passes = new HashMap<>();
+    private final Bytes entries = new Bytes();
     private final EntryExtractor.Buffers buffers = new EntryExtractor.Buffers();
 
     PullServer(MirrorDependencies sources, EventExecutor loop, PullBuffer.Budget budget) {
- this.budget = budget;
+        this.budget = budget;
         this.sources = sources;
         this.prover = new PositionProver(sources.node().nodeId(), sources.cluster(), sources.logs());
         this.loop = loop;
- readBytes = sources.node().metrics().counter("mirror_read_bytes_total", "Entries that this node has made from its log for mirrors");
+        readBytes = sources.node()
+                .metrics()
+                .counter("mirror_read_bytes_total", "Entries that this node has made from its log for mirrors");
     }
 
     /** Any thread may call. */
     CompletableFuture<List<Result>> pull(PullProtocol.Parts call) {
         boolean isLeader = call.leader().equals(sources.node().nodeId());
         if (!isLeader && !load.hasSpareTime(System.nanoTime())) {
-            return CompletableFuture.completedFuture(Collections.nCopies(call.parts().size(), NO_TIME));
+            return CompletableFuture.completedFuture(
+                    Collections.nCopies(call.parts().size(), NO_TIME));
         }
- Map<Long, CompletableFuture<ProvedPositions>> byTable = new HashMap<>();
+        Map<Long, CompletableFuture<ProvedPositions>> byTable = new HashMap<>();
         List<CompletableFuture<PullLimit>> limits = new ArrayList<>(call.parts().size());
         for (Part part : call.parts()) {
             limits.add(byTable.computeIfAbsent(
@@ -94,23 +94,25 @@ final class PullServer {
 
     private List<Result> answerAll(List<Part> parts, List<CompletableFuture<PullLimit>> limits) {
         long beganNanos = System.nanoTime();
- Result[] results = new Result[parts.size()];
+        Result[] results = new Result[parts.size()];
         SharedPasses.Allowance allowance = new SharedPasses.Allowance();
         for (int index : SharedPasses.nearestFirst(parts)) {
             try {
-                results[index] = Result.of(answer(parts.get(index), limits.get(index).join(), allowance));
+                results[index] =
+                        Result.of(answer(parts.get(index), limits.get(index).join(), allowance));
             } catch (RuntimeException e) {
                 results[index] = Result.failed(e);
             }
         }
         load.used(beganNanos, System.nanoTime());
- return List.of(results);
+        return List.of(results);
     }
 
     private Answer answer(Part part, PullLimit limit, SharedPasses.Allowance allowance) {
         long now = System.nanoTime();
         HubFeed.Key key = SharedPasses.keyOf(part);
-        TablePlacement table = sources.cluster().state().tables().get(key.whole().subject.tableId());
+        TablePlacement table =
+                sources.cluster().state().tables().get(key.whole().subject.tableId());
         if (table == null) {
             throw new TidewaterException(ErrorCode.NOT_LEADER, "This node does not know the table");
         }

@@ -40,12 +40,11 @@ final class Puller {
     private static final int GAPS_IN_BUDGET = 8;
 
     private static final int MAX_TEAM = 8;
-    
 
     final EventExecutor loop;
     final HubChoice hubs;
- final Contact contact;
- final Hub own;
+    final Contact contact;
+    final Hub own;
 
     private final MirrorDependencies sources;
     private final Peers peers;
@@ -59,7 +58,6 @@ final class Puller {
     private ClusterState teamsState = ClusterState.UNKNOWN;
     private Team common = alone;
     private Team neighbours = alone;
-    
 
     /** For the pulled entries that all its mirrors keep for other nodes' copies. */
     final SpareMemory copyMemory;
@@ -75,8 +73,8 @@ final class Puller {
         this.loop = loop;
         peers = sources.node().peers();
         NodeWatch watch = new NodeWatch(peers::silentMillis);
- contact = new Contact(watch);
- own = new Hub(sources, loop, watch, contact);
+        contact = new Contact(watch);
+        own = new Hub(sources, loop, watch, contact);
         starts = new TickBatcher(loop);
         Metrics metrics = sources.node().metrics();
         rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked for new rows");
@@ -88,7 +86,7 @@ final class Puller {
         hubs = new HubChoice(sources.node().nodeId(), watch, reroutes::increment, System.nanoTime());
         peers.serve(PullProtocol.WAITING, (_, hub) -> {
             contact.heard();
- hubs.heard(hub, System.nanoTime());
+            hubs.heard(hub, System.nanoTime());
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
     }
@@ -102,8 +100,6 @@ final class Puller {
     long lateNanos() {
         return hedgeDelay.nanos() + NOTICE_NANOS;
     }
-
-    
 
     /** Half of a round's partitions were proved in this time. */
     void noteUsual(long nanos) {
@@ -152,7 +148,8 @@ final class Puller {
             return own.ask(question, hub);
         }
         questions.increment();
-        CompletableFuture<Answer> answer = contact.calling(hub, peers.call(hub, PullProtocol.ASK, question, PullProtocol.CALL_MILLIS));
+        CompletableFuture<Answer> answer =
+                contact.calling(hub, peers.call(hub, PullProtocol.ASK, question, PullProtocol.CALL_MILLIS));
         return sources.cluster().featureLevel() >= PullProtocol.LEVEL ? answer : answer.thenApply(Answer::torn);
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import java.util.Comparator;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
@@ -9,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -258,9 +258,10 @@ final class SharedPasses {
             if (taken.size() == 1) {
                 return taken.getFirst().byShard().get(shard);
             }
-            byte[] all = new byte[taken.stream()
-                    .mapToInt(pass -> pass.byShard().get(shard).length)
-                    .sum()];
+            byte[] all = new byte
+                    [taken.stream()
+                            .mapToInt(pass -> pass.byShard().get(shard).length)
+                            .sum()];
             int filled = 0;
             for (Pass pass : taken) {
                 byte[] entries = pass.byShard().get(shard);

@@ -105,7 +105,7 @@ public final class EntryExtractor {
         for (int index = 0; index < values.size(); index++) {
             values.get(index).reset(subject.columns().get(index).type()).add(batch.column(index), 0, count);
         }
-        write(values, rows(count), keepOwn(keepRecent(count, since)), out);
+        layout.writeEntries(values, rows(count), keepOwn(keepRecent(count, since)), out);
     }
 
     /** Copies entries into an array for each shard. */
@@ -149,14 +149,14 @@ public final class EntryExtractor {
         }
         Rollup rollup = subject.rollup();
         if (rollup == null || grouping == null) {
-            write(values, rows, count, out);
+            layout.writeEntries(values, rows, count, out);
             return;
         }
         for (int key = 0; key < rollup.keys().size(); key++) {
             roundDown(values.get(key), rollup.keys().get(key).step(), count);
         }
         Frame partials = PartialRowMerger.run(grouping, new Frame(values, rows, count));
-        write(partials.columns(), partials.rows(), partials.count(), out);
+        layout.writeEntries(partials.columns(), partials.rows(), partials.count(), out);
     }
 
     private void load(int index, List<HotBatch> step) {
@@ -219,15 +219,6 @@ public final class EntryExtractor {
                 start = Math.floorDiv(time, step) * step;
             }
             times.words[rows[index]] = start;
-        }
-    }
-
-    private void write(List<ColumnValues> columns, int[] chosen, int count, Bytes out) {
-        for (int index = 0; index < count; index++) {
-            out.reserve(Long.BYTES);
-            Bytes.LONG.set(out.array, out.at, layout.keyWord(columns, chosen[index]));
-            out.at += Long.BYTES;
-            layout.write(columns, chosen[index], out);
         }
     }
 }

@@ -32,6 +32,8 @@ public final class RowLayout {
     /** 0 if rows differ in size. */
     private final int fixedBytes;
 
+    private final boolean hasOnlyWords;
+
     public RowLayout(Subject subject) {
         this.subject = subject;
         List<Column> columns = subject.columns();
@@ -48,6 +50,7 @@ public final class RowLayout {
         fixedBytes = Arrays.stream(widths).anyMatch(width -> width == 0)
                 ? 0
                 : maskBytes + Arrays.stream(widths).sum();
+        hasOnlyWords = fixedBytes > 0 && Arrays.stream(widths).allMatch(width -> width <= Long.BYTES);
     }
 
     /** Null if rows differ in size. A view's are merged instead. */
@@ -72,6 +75,38 @@ public final class RowLayout {
 
     public Subject subject() {
         return subject;
+    }
+
+    /** Adds an entry for each chosen row: its key word, and the row. */
+    void writeEntries(List<ColumnValues> columns, int[] chosen, int count, Bytes out) {
+        if (!hasOnlyWords) {
+            for (int index = 0; index < count; index++) {
+                out.reserve(Long.BYTES);
+                Bytes.LONG.set(out.array, out.at, keyWord(columns, chosen[index]));
+                out.at += Long.BYTES;
+                write(columns, chosen[index], out);
+            }
+            return;
+        }
+        int stride = Long.BYTES + fixedBytes;
+        out.reserve(count * stride + Long.BYTES);
+        byte[] bytes = out.array;
+        Arrays.fill(bytes, out.at, out.at + count * stride, (byte) 0);
+        // A narrow value spills into what follows it, so the columns go in order and the keys last.
+        for (int place = 0, offset = Long.BYTES + maskBytes; place < order.length; offset += widths[place++]) {
+            ColumnValues values = columns.get(order[place]);
+            for (int index = 0, at = out.at; index < count; index++, at += stride) {
+                boolean isNull = values.nulls[chosen[index]];
+                Bytes.LONG.set(bytes, at + offset, isNull ? 0 : values.words[chosen[index]]);
+                if (isNull) {
+                    bytes[at + Long.BYTES + (place >>> 3)] |= (byte) (1 << (place & 7));
+                }
+            }
+        }
+        long[] keys = subject.hasWholeKey() ? columns.get(subject.keyIndex()).words : null;
+        for (int index = 0; index < count; index++, out.at += stride) {
+            Bytes.LONG.set(bytes, out.at, keys == null ? keyWord(columns, chosen[index]) : keys[chosen[index]]);
+        }
     }
 
     /** 0 if rows are not found by a key. */

@@ -1,6 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import io.tidewater.spi.node.Metrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.DefaultEventLoop;
@@ -12,6 +11,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.MemoryPool;
+import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -47,7 +47,10 @@ class PullServerTest {
                     new MirrorProtocol.Pull(encodedSubject, 1, Subject.ALWAYS),
                     new PullProtocol.Span(new int[1], new long[1]),
                     1);
-            assertThat(new PullServer(new MirrorDependencies(node, cluster, logs, null, null, null), loop, new PullBuffer.Budget(0))
+            assertThat(new PullServer(
+                                    new MirrorDependencies(node, cluster, logs, null, null, null),
+                                    loop,
+                                    new PullBuffer.Budget(0))
                             .pull(new PullProtocol.Parts("n1", List.of(part))))
                     .isCompletedWithValueMatching(results -> results.getFirst().problem() != null);
             assertThat(wasOnLoop).isTrue();

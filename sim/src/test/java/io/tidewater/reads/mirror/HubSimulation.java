@@ -1,6 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.tidewater.reads.mirror.SimulatedTable.PARTITIONS;
 
 import io.tidewater.core.ErrorCode;
@@ -23,6 +22,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -72,7 +72,7 @@ final class HubSimulation {
     double jitteryShare;
 
     int ownParts;
- int selfAsks;
+    int selfAsks;
     long longestRoundMillis;
 
     private final Random random;
@@ -83,10 +83,11 @@ final class HubSimulation {
     private final Map<String, SimulatedHub> hubs = new LinkedHashMap<>();
     private final Map<String, Long> busyUntilNanos = new HashMap<>();
     private final Map<String, PullLoad> loads = new HashMap<>();
- private final List<SimulatedMirror> mirrors = new ArrayList<>();
+    private final List<SimulatedMirror> mirrors = new ArrayList<>();
     private final HubChoice.Team team = new HubChoice.Team(HUBS);
     /** For each hub and replica that is made from now on. */
- long bufferBytes;
+    long bufferBytes;
+
     private long now;
     private long eventCount;
     private long roundCount;
@@ -184,7 +185,7 @@ final class HubSimulation {
 
     private void serve(HubFeed.Request request, Consumer<List<Result>> hear) {
         String node = request.source().node();
-        
+
         long waitNanos = busyUntilNanos.getOrDefault(node, now) - now;
         if (waitNanos >= MILLI) {
             after(waitNanos, () -> serve(request, hear));
@@ -199,7 +200,7 @@ final class HubSimulation {
         List<Result> results = table.answer(request, bufferBytes, now);
         long doneNanos = now + Math.max(0, waitNanos) + 1_000L * microsPerRow * (table.rowsRead - before);
         busyUntilNanos.put(node, doneNanos);
- load.used(now + Math.max(0, waitNanos), doneNanos);
+        load.used(now + Math.max(0, waitNanos), doneNanos);
         afterIfAny(doneNanos - now, () -> hear.accept(results));
     }
 
@@ -244,10 +245,10 @@ final class HubSimulation {
         final PullBuffer.Budget budget = new PullBuffer.Budget(bufferBytes);
         final List<Consumer<Result>> callers = new ArrayList<>();
         final NodeWatch watch;
- List<Assignment> known = table.assignments;
+        List<Assignment> known = table.assignments;
 
- SimulatedHub(String name) {
- watch = watchFrom(name);
+        SimulatedHub(String name) {
+            watch = watchFrom(name);
             this.name = name;
         }
 
@@ -305,7 +306,7 @@ final class HubSimulation {
                         name,
                         request.source().node(),
                         () -> after(MILLI * delayMillis(request.source()), () -> serve(request, hear)),
- () -> hear.accept(lost));
+                        () -> hear.accept(lost));
             }
         }
     }
@@ -329,7 +330,9 @@ final class HubSimulation {
         SimulatedMirror(int index) {
             this.index = index;
             name = "m" + index % NODES;
-            choice = index < NODES ? new HubChoice(name, watchFrom(name), () -> {}, now) : mirrors.get(index % NODES).choice;
+            choice = index < NODES
+                    ? new HubChoice(name, watchFrom(name), () -> {}, now)
+                    : mirrors.get(index % NODES).choice;
             pull = new MirrorProtocol.Pull(
                     table.encodedSubject(index % SimulatedTable.SHARDS),
                     SimulatedTable.INCARNATION,
@@ -361,7 +364,7 @@ final class HubSimulation {
             for (PullRounds.Ask ask :
                     rounds.isOpen() ? rounds.due(known, team, now, 2 * LATE) : List.<PullRounds.Ask>of()) {
                 selfAsks += ask.hub().equals(name) ? 1 : 0;
- Question question = new Question(pull, ask.span(), needsProof, team.has(ask.hub()), round);
+                Question question = new Question(pull, ask.span(), needsProof, team.has(ask.hub()), round);
                 call(
                         name,
                         ask.hub(),

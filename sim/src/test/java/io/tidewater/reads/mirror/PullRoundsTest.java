@@ -152,7 +152,7 @@ class PullRoundsTest {
         simulation.hubDelayMillis = 0;
         simulation.mirrorDelayMillis = 0;
         simulation.run(5_000).longestRoundMillis = 0;
- assertThat(simulation.run(1_000).oldestRoundMillis()).isLessThan(40);
+        assertThat(simulation.run(1_000).oldestRoundMillis()).isLessThan(40);
     }
 
     @Test
@@ -258,7 +258,8 @@ class PullRoundsTest {
         MirrorProtocol.Pull pull = new MirrorProtocol.Pull(new SimulatedTable(new Random(1)).encodedSubject(0), 1, 0);
         PullProtocol.Span all =
                 new PullProtocol.Span(IntStream.range(0, partitionCount).toArray(), new long[partitionCount]);
-        HubFeed feed = new HubFeed(HubFeed.Key.of(pull), partitionCount, new PullBuffer.Budget(1 << 20), new NodeWatch(_ -> 0), 0);
+        HubFeed feed = new HubFeed(
+                HubFeed.Key.of(pull), partitionCount, new PullBuffer.Budget(1 << 20), new NodeWatch(_ -> 0), 0);
         feed.add(new HeldQuestion(
                 new PullProtocol.Question(pull, all, true, true, 1L), "m", partitionCount, 0, _ -> {}));
         feed.tick();

@@ -1,14 +1,11 @@
 package io.tidewater.reads.mirror;
 
-import io.tidewater.core.PositionRanges;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Part;
 import io.tidewater.reads.mirror.PullProtocol.Result;
 import io.tidewater.reads.rows.Subject;
@@ -19,7 +16,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
@@ -39,14 +38,14 @@ final class SimulatedTable {
 
     private record Replica(PullBuffer.Budget budget, Map<HubFeed.Key, SharedPasses> passes) {}
 
- private final Random random;
+    private final Random random;
     private final List<NavigableMap<Long, Row>> logs = Stream.<NavigableMap<Long, Row>>generate(TreeMap::new)
             .limit(PARTITIONS)
             .toList();
     private final Map<String, Replica> replicas = new HashMap<>();
 
- int rowCount;
- long rowsRead;
+    int rowCount;
+    long rowsRead;
 
     final long[] replicated = new long[PARTITIONS];
     final BitSet lostRows = new BitSet();
@@ -97,8 +96,6 @@ final class SimulatedTable {
         return logs.get(partition).subMap(after, false, through, true).values();
     }
 
-    
-
     boolean hasSurvived(int partition, long position) {
         return Position.index(position) == 0 || logs.get(partition).containsKey(position);
     }
@@ -128,7 +125,8 @@ final class SimulatedTable {
                         new ProvedPositions(positions, schemaVersion),
                         INCARNATION,
                         request.source().isLeader());
-                if (!limit.mustHaveSurvived().stream().allMatch(mark -> hasSurvived(mark.partition(), mark.position()))) {
+                if (!limit.mustHaveSurvived().stream()
+                        .allMatch(mark -> hasSurvived(mark.partition(), mark.position()))) {
                     throw new TidewaterException(ErrorCode.POSITION_LOST, "The position was lost");
                 }
                 results[index] = Result.of(replica.passes()
