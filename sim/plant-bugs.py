@@ -72,6 +72,20 @@ VOUCHING_BUGS = {
     "seconder-forgets-vouching": ("FollowerTailSync", "tail.partition().vouch(tail.own());", ""),
     "restart-forgets-vouching": ("LocalPartition", "vouch(replica.lastNumber());", ""),
 }
+MOVE_BUGS = {
+    "lender-keeps-the-loan-secret": (
+        "LocalPartition",
+        "grants.add(new Grant(byRunId, nowMillis + LogTiming.LEASE_GRANTED_MILLIS));",
+        "",
+    ),
+    "follower-forgets-its-own-leader": (
+        "LocalPartition",
+        "grants.add(new Grant(leader.runId(),",
+        "if (leader.runId() != byRunId) grants.add(new Grant(leader.runId(),",
+    ),
+    "loan-outlives-a-fence": ("LocalPartition", "borrowed.epoch < epoch", "false"),
+    "loan-renewed-by-new-replicas": ("Leadership", "grants[(grants.length - 1) / 2]", "leaseUntilMillis()"),
+}
 CONTROLLER_BUGS = {
     "restarted-run-holds-its-epoch": ("NodeEligibility", "member.runId() == assignment.leaderRunId() &&", ""),
     "never-fails-over": ("Failover", "if (successors.isEmpty())", "if (true)"),
@@ -233,6 +247,7 @@ BUGS = {
     for module, simulation, bugs in [
         ("log", LOG_SIMULATION, LOG_BUGS),
         ("log", VOUCHING_SIMULATION, VOUCHING_BUGS),
+        ("log", "io.tidewater.log.sim.MoveSimulation", MOVE_BUGS),
         ("control", CLUSTER_SIMULATION, CONTROLLER_BUGS),
         ("control", "io.tidewater.sim.ColdStartSimulation", COLD_START_BUGS),
         ("control", LEASE_SIMULATION, LEASE_BUGS),

@@ -79,6 +79,11 @@ final class NodeLogEnvironment implements LogEnvironment {
     }
 
     @Override
+    public int featureLevel() {
+        return cluster.featureLevel();
+    }
+
+    @Override
     public void send(String nodeId, Envelope envelope) {
         Message message = envelope.message();
         boolean aboutLease = message instanceof Message.Ping

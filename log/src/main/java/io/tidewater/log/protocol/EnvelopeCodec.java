@@ -171,6 +171,10 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case PartitionMessage.Serving() -> out.writeByte(15);
             case PartitionMessage.Through(long number) -> out.writeByte(16).writeLong(number);
             case PartitionMessage.Noted(long number) -> out.writeByte(17).writeLong(number);
+            case PartitionMessage.Lent(LogMark end, long forMillis) -> {
+                writeMark(end, out.writeByte(18));
+                out.writeLong(forMillis);
+            }
             case Fence(long unansweredMillis) -> out.writeByte(9).writeLong(unansweredMillis);
             case Fenced(LogSummary log, LogMark durable, boolean counts, List<PartitionMessage.Lease> leases) -> {
                 writeSummary(log, out.writeByte(10));
@@ -215,6 +219,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 15 -> new PartitionMessage.Serving();
             case 16 -> new PartitionMessage.Through(in.readLong());
             case 17 -> new PartitionMessage.Noted(in.readLong());
+            case 18 -> new PartitionMessage.Lent(readMark(in), in.readLong());
             default -> throw new IllegalArgumentException("No log item has tag " + tag);
         };
     }

@@ -22,6 +22,8 @@ import java.util.function.Predicate;
  *
  * <p>Such an answer also shows that the follower was not fenced when the call came. With a majority's, no later epoch had served
  * by then, so positions need no lease. Once a round trip outlasts the lease, that is the only proof there is.
+ *
+ * <p>In a planned move positions come from the former leader until it is fenced, and then from the next under a {@link BorrowedLease}.
  */
 final class LeaderPositionProver {
     private static final int MAX_WAITING = 10_000;
@@ -31,19 +33,19 @@ final class LeaderPositionProver {
 
     /** {@code ticket} is that of the first inquiry to be sent after the call. */
     private record Waiting(
-            long tableId,
             long sinceMillis,
             long ticket,
             Deque<Leadership> late,
+            Deque<LocalPartition> arriving,
             boolean needsLease,
-            Consumer<List<LedPartition>> answer) {
+            Consumer<Predicate<Leadership>> answer) {
         boolean isProved(Leadership leadership, long nowMillis) {
             return leadership.coversVouched(sinceMillis, ticket)
                     && (leadership.leaseUntilMillis() > nowMillis || (!needsLease && leadership.isConfirmed(ticket)));
         }
 
         boolean mayBeProved(Leadership leadership, long nowMillis) {
-            return leadership.isServing()
+            return (needsLease ? leadership.isServing() : leadership.givesPosition())
                     && (leadership.leaseUntilMillis() > nowMillis
                             || (!needsLease && leadership.mayBeConfirmed(nowMillis)));
         }
@@ -70,26 +72,26 @@ final class LeaderPositionProver {
 
     /** These figures include accepted rows, which only a lease covers. */
     void prove(long tableId, Consumer<List<LedPartition>> answer) {
-        prove(tableId, true, answer);
+        prove(tableId, true, isProved -> answer.accept(figures(tableId, isProved)));
     }
 
     void provePositions(long tableId, Consumer<long[]> answer) {
-        LocalTable table = partitions.table(tableId);
-        long[] positions = new long[table == null ? 0 : table.partitions.length];
-        Arrays.fill(positions, -1);
-        prove(tableId, false, led -> {
-            led.forEach(one -> positions[one.partition()] = one.replicated());
-            answer.accept(positions);
-        });
+        prove(tableId, false, isProved -> answer.accept(positions(tableId, isProved)));
     }
 
-    private void prove(long tableId, boolean needsLease, Consumer<List<LedPartition>> answer) {
+    private void prove(long tableId, boolean needsLease, Consumer<Predicate<Leadership>> answer) {
         long now = context.now();
-        Deque<Leadership> late = new ArrayDeque<>(serving(tableId));
-        Waiting call = new Waiting(tableId, now, sentTicket + 1, late, needsLease, answer);
-        late.removeIf(leadership -> isProvedAtOnce(leadership, now) || !call.mayBeProved(leadership, now));
-        if (late.isEmpty() || waiting.size() >= MAX_WAITING) {
-            answer.accept(proveAtOnce(tableId));
+        Waiting call = new Waiting(now, sentTicket + 1, new ArrayDeque<>(), new ArrayDeque<>(), needsLease, answer);
+        for (LocalPartition partition : held(tableId)) {
+            Leadership leadership = partition.leadership;
+            if (leadership != null && call.mayBeProved(leadership, now) && !isProvedAtOnce(leadership, now)) {
+                call.late().add(leadership);
+            } else if (!needsLease && isArriving(partition, now)) {
+                call.arriving().add(partition);
+            }
+        }
+        if (isSettled(call, now) || waiting.size() >= MAX_WAITING) {
+            answer.accept(leadership -> isProvedAtOnce(leadership, now));
         } else {
             waiting.add(call);
         }
@@ -141,7 +143,7 @@ final class LeaderPositionProver {
         for (int left = waiting.size(); left > 0; left--) {
             Waiting call = waiting.removeFirst();
             if (isSettled(call, now)) {
-                call.answer().accept(figures(call.tableId(), leadership -> call.isProved(leadership, now)));
+                call.answer().accept(leadership -> call.isProved(leadership, now));
             } else {
                 waiting.addLast(call);
             }
@@ -153,7 +155,7 @@ final class LeaderPositionProver {
 
     void abandon() {
         while (!waiting.isEmpty()) {
-            waiting.removeFirst().answer().accept(List.of());
+            waiting.removeFirst().answer().accept(_ -> false);
         }
     }
 
@@ -167,17 +169,30 @@ final class LeaderPositionProver {
                 && (!call.mayBeProved(late.getFirst(), nowMillis) || call.isProved(late.getFirst(), nowMillis))) {
             late.removeFirst();
         }
+        Deque<LocalPartition> arriving = call.arriving();
+        while (!arriving.isEmpty() && !isArriving(arriving.getFirst(), nowMillis)) {
+            arriving.removeFirst();
+        }
         // The next call would start afresh, so under steady writes a limit below the round trip would let none pass.
-        return late.isEmpty() || nowMillis - call.sinceMillis() >= MAX_WAIT_MILLIS;
+        return (late.isEmpty() && arriving.isEmpty()) || nowMillis - call.sinceMillis() >= MAX_WAIT_MILLIS;
+    }
+
+    private static boolean isArriving(LocalPartition partition, long nowMillis) {
+        return partition.borrowed != null
+                && partition.borrowed.isAwaitedAt(nowMillis)
+                && (partition.leadership == null || !partition.leadership.givesPosition());
     }
 
     private void inquire() {
+        Set<Leadership> late = new LinkedHashSet<>();
+        waiting.forEach(call -> late.addAll(call.late()));
+        if (late.isEmpty()) {
+            return;
+        }
         inquiring = true;
         askAgain = false;
         inquiredMillis = context.now();
         sentTicket++;
-        Set<Leadership> late = new LinkedHashSet<>();
-        waiting.forEach(call -> late.addAll(call.late()));
         Map<String, List<PartitionMessage>> asks = new TreeMap<>();
         for (Leadership leadership : late) {
             PartitionMessage item = new PartitionMessage(
@@ -191,22 +206,40 @@ final class LeaderPositionProver {
     /** Only this thread changes the figures, so they are the same when the lease is checked as when they are copied. */
     private List<LedPartition> figures(long tableId, Predicate<Leadership> isProved) {
         long now = context.now();
-        return serving(tableId).stream()
-                .filter(isProved)
-                .map(leadership -> leadership.figures(now))
-                .toList();
-    }
-
-    private List<Leadership> serving(long tableId) {
-        LocalTable table = partitions.table(tableId);
-        List<Leadership> serving = new ArrayList<>();
-        for (int number = 0; table != null && number < table.partitions.length; number++) {
-            LocalPartition partition = table.partitions[number];
-            Leadership leadership = partition == null ? null : partition.leadership;
-            if (leadership != null && leadership.isServing()) {
-                serving.add(leadership);
+        List<LedPartition> figures = new ArrayList<>();
+        for (LocalPartition partition : held(tableId)) {
+            Leadership leadership = partition.leadership;
+            if (leadership != null && leadership.isServing() && isProved.test(leadership)) {
+                figures.add(leadership.figures(now));
             }
         }
-        return serving;
+        return figures;
+    }
+
+    private long[] positions(long tableId, Predicate<Leadership> isProved) {
+        long now = context.now();
+        LocalTable table = partitions.table(tableId);
+        long[] positions = new long[table == null ? 0 : table.partitions.length];
+        Arrays.fill(positions, -1);
+        for (LocalPartition partition : held(tableId)) {
+            Leadership leadership = partition.leadership;
+            if ((leadership != null && leadership.givesPosition() && isProved.test(leadership))
+                    || (partition.borrowed != null && partition.borrowed.holdsAt(now))) {
+                positions[partition.id().partition()] = partition.replica.committedPosition();
+            }
+        }
+        return positions;
+    }
+
+    private List<LocalPartition> held(long tableId) {
+        LocalTable table = partitions.table(tableId);
+        List<LocalPartition> held = new ArrayList<>();
+        for (int number = 0; table != null && number < table.partitions.length; number++) {
+            LocalPartition partition = table.partitions[number];
+            if (partition != null) {
+                held.add(partition);
+            }
+        }
+        return held;
     }
 }

@@ -28,6 +28,7 @@ final class Leaders {
     private long seenSynced;
     private long awaitedLocation = Long.MAX_VALUE;
     private boolean heardAck;
+    private boolean hasHandoverStep;
     private long unreplicatedBytes;
     private int waiters;
 
@@ -83,6 +84,17 @@ final class Leaders {
 
     void progressed(LocalTable table) {
         progressed.add(table);
+    }
+
+    /** A leadership has finished its last writes or begun to serve, so what waits for that can go on. */
+    void noteHandoverStep() {
+        hasHandoverStep = true;
+    }
+
+    boolean takeHandoverStep() {
+        boolean had = hasHandoverStep;
+        hasHandoverStep = false;
+        return had;
     }
 
     void activate(PartitionId id, int epoch) {

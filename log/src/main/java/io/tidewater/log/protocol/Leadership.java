@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One epoch of one partition on its leader, from the moment that the start record is in its log.
@@ -38,7 +39,7 @@ final class Leadership {
     private enum Phase {
         STARTING,
         SERVING,
-        /** A later epoch exists. Writes under way are finished, and no others are taken. */
+        /** A later epoch exists. Writes under way are finished, and no others are taken. Reads still get its position. */
         RETIRING,
         STOPPED
     }
@@ -79,6 +80,7 @@ final class Leadership {
     private final long startRecord;
     private final long recovered;
     private final long notBeforeMillis;
+    private final List<String> formerReplicas;
     private final List<PartitionStream> streams;
     private final int quorum;
     private final LeaderLease lease = new LeaderLease();
@@ -114,6 +116,7 @@ final class Leadership {
         this.recovered = replica.mark(startRecord - 1).position();
         this.lastUntrackedRecord = startRecord - 1;
         this.notBeforeMillis = notBeforeMillis;
+        this.formerReplicas = assignment.activeReplicas();
         this.quorum = assignment.replicas().size() / 2 + 1;
         this.durable = new DurableQuorum(replica, context.wal());
         context.shares().chargeTable(partition.table, replica.backlogBytes());
@@ -132,6 +135,10 @@ final class Leadership {
 
     boolean isServing() {
         return phase == Phase.SERVING;
+    }
+
+    boolean givesPosition() {
+        return phase == Phase.SERVING || phase == Phase.RETIRING;
     }
 
     /** Whether it has accepted a client's write that no quorum has yet. */
@@ -293,11 +300,15 @@ final class Leadership {
             leaders.progressed(partition.table);
         }
         if (phase == Phase.STOPPED || (phase == Phase.STARTING && (syncedByQuorum < startRecord || !mayServe()))) {
+            publishLease();
             return;
         }
         if (syncedByQuorum > replica.committedNumber()) {
             replica.commitLazily(syncedByQuorum);
             leaders.progressed(partition.table);
+            if (phase == Phase.RETIRING && !hasUnreplicated()) {
+                leaders.noteHandoverStep();
+            }
         }
         uncommitted.committed(replica.committedNumber());
         lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
@@ -307,6 +318,8 @@ final class Leadership {
             streams.forEach(PartitionStream::wake);
             publishLease();
             replica.setLed(lease);
+            partition.stopBorrowing();
+            leaders.noteHandoverStep();
             leaders.progressed(partition.table);
         }
         release(waiters, replica.committedNumber());
@@ -354,7 +367,47 @@ final class Leadership {
     }
 
     void publishLease() {
-        lease.holdUntil(isServing() ? leaseUntilMillis() : Long.MIN_VALUE);
+        lease.holdUntil(givesPosition() ? leaseUntilMillis() : Long.MIN_VALUE);
+        BorrowedLease borrowed = partition.borrowed;
+        if (phase == Phase.STARTING && borrowed != null && borrowed.epoch == epoch) {
+            borrowed.publish(borrowedUntilMillis(borrowed), context.now());
+        }
+    }
+
+    /**
+     * A later recovery asks the former replicas, or the new ones once their activation may have been heard. The former ones stand by
+     * the loan, and by this epoch's own lease if no epoch has started in between.
+     */
+    private long borrowedUntilMillis(BorrowedLease borrowed) {
+        long untilMillis = borrowed.lentUntilMillis();
+        if (context.now() >= notBeforeMillis && borrowed.endsAt(new LogMark(startRecord - 1, recovered))) {
+            long[] grants =
+                    formerReplicas.stream().mapToLong(this::leaseFrom).sorted().toArray();
+            untilMillis = Math.max(untilMillis, grants[(grants.length - 1) / 2]);
+        }
+        return activationReported ? Math.min(untilMillis, leaseUntilMillis()) : untilMillis;
+    }
+
+    private long leaseFrom(String nodeId) {
+        return nodeId.equals(context.nodeId())
+                ? Long.MAX_VALUE
+                : streams.stream()
+                        .filter(stream -> stream.link.nodeId().equals(nodeId))
+                        .mapToLong(PartitionStream::leaseUntilMillis)
+                        .findAny()
+                        .orElse(Long.MIN_VALUE);
+    }
+
+    /** What it can pass on as it stops. Null unless it holds its lease and has committed its whole log. */
+    LocalPartition.@Nullable Loan lendTo(int nextEpoch) {
+        long now = context.now();
+        long untilMillis = Math.min(leaseUntilMillis(), now + LogTiming.LEASE_USED_MILLIS);
+        return givesPosition()
+                        && !hasUnreplicated()
+                        && untilMillis > now
+                        && context.world().featureLevel() >= BorrowedLease.LEVEL
+                ? new LocalPartition.Loan(nextEpoch, replica.last(), untilMillis)
+                : null;
     }
 
     boolean hasQuorum(long nowMillis) {
@@ -408,7 +461,6 @@ final class Leadership {
     boolean retire() {
         if (phase == Phase.SERVING) {
             phase = Phase.RETIRING;
-            publishLease();
             retiredMillis = context.now();
         }
         long now = context.now();
@@ -451,6 +503,7 @@ final class Leadership {
         }
         if (!assignment.isActive() && !activationReported) {
             activationReported = true;
+            publishLease();
             leaders.activate(replica.id(), epoch);
         }
         return assignment.isActive();

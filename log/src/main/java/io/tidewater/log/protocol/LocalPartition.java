@@ -4,6 +4,7 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.core.Position;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.log.LogMark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,9 @@ final class LocalPartition {
     /** A lease that was granted to an earlier leader. */
     private record Grant(long holderRunId, long untilMillis) {}
 
+    /** What this node had left of its lease when the leader of that epoch fenced it. */
+    record Loan(int epoch, LogMark end, long untilMillis) {}
+
     final LocalTable table;
     final Replica replica;
 
@@ -38,6 +42,12 @@ final class LocalPartition {
 
     @Nullable
     Leadership leadership;
+
+    /** From the start of a planned move to this node until it serves. */
+    @Nullable
+    BorrowedLease borrowed;
+
+    private @Nullable Loan loan;
 
     private final Set<LocalPartition> behind;
     private @Nullable Assignment lastWritten;
@@ -107,6 +117,7 @@ final class LocalPartition {
 
     /** Gives up the log for another, after which it has to catch up again. */
     void discard() {
+        stopBorrowing();
         counts = false;
         // A log that is not whole has acknowledged only what was committed without it.
         gaveUpLog |= replica.isWhole();
@@ -165,11 +176,21 @@ final class LocalPartition {
         fence = epoch;
         vouchedNumber = 0;
         catchUpTarget = Long.MAX_VALUE;
-        stopLeading();
-        // A leader that moves on to its own next epoch has stopped the old one itself.
-        if (leader != null && leader.runId() != byRunId) {
+        if (borrowed != null && borrowed.epoch < epoch) {
+            stopBorrowing();
+        }
+        loan = leadership == null ? null : leadership.lendTo(epoch);
+        if (loan != null) {
+            // Whoever hears that this node has stopped does not wait for its lease, and so must hear of the borrower's.
+            grants.add(new Grant(byRunId, nowMillis + LogTiming.LEASE_GRANTED_MILLIS));
+        }
+        stopLeadership();
+        if (leader != null) {
             grants.add(new Grant(leader.runId(), leader.grantedUntilMillis()));
-            leader.endSession();
+            // A leader that moves on to its own next epoch has stopped the old one itself.
+            if (leader.runId() != byRunId) {
+                leader.endSession();
+            }
         }
         leader = null;
         grants.removeIf(grant -> grant.untilMillis() <= nowMillis);
@@ -187,6 +208,19 @@ final class LocalPartition {
                 replica.summary(), replica.mark(replica.durableNumber()), intactNewcomer || counts, leases);
     }
 
+    /** For the leader of this epoch, which has fenced it. */
+    @Nullable
+    Loan loanTo(int epoch) {
+        return loan != null && loan.epoch() == epoch ? loan : null;
+    }
+
+    void stopBorrowing() {
+        if (borrowed != null) {
+            borrowed.withdraw();
+            borrowed = null;
+        }
+    }
+
     /** Whether it may hold the only copy of accepted rows. */
     boolean owesRows() {
         return owesTail || (leadership != null && leadership.owesRows());
@@ -198,6 +232,11 @@ final class LocalPartition {
     }
 
     void stopLeading() {
+        stopBorrowing();
+        stopLeadership();
+    }
+
+    private void stopLeadership() {
         if (leadership != null) {
             leadership.stop();
             leadership = null;

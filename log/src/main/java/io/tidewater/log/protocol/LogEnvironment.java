@@ -14,6 +14,8 @@ public interface LogEnvironment {
     /** A monotonic clock. */
     long nowMillis();
 
+    int featureLevel();
+
     /** Encodes the message before it returns. It may be lost, late or repeated. */
     void send(String nodeId, Envelope envelope);
 

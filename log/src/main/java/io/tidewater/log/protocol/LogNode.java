@@ -50,6 +50,7 @@ public final class LogNode {
     private final LocalPartitions partitions;
     private final Leaders leaders;
     private final Recoveries recoveries;
+    private final RecoveryResponder responder;
     private final Trimmer trimmer;
     private final WriteAdmission admission;
     private final Sequencer sequencer;
@@ -100,6 +101,7 @@ public final class LogNode {
         partitions = new LocalPartitions(context, reader);
         leaders = new Leaders(context, partitions);
         recoveries = new Recoveries(context, partitions, leaders);
+        responder = new RecoveryResponder(context, partitions);
         trimmer = new Trimmer(wal, backlog, limits.backlogBytes(), limits.windowBytes(), limits.segmentBytes());
         admission = new WriteAdmission(context, leaders, trimmer, metrics);
         sequencer = new Sequencer(context, admission, metrics);
@@ -201,7 +203,7 @@ public final class LogNode {
             case Message.Ack ack -> leaders.onAck(leaders.link(from), ack);
             case Message.Ask ask -> {
                 leaders.link(from).noteAsked(ask.items());
-                RecoveryResponder.answer(context, partitions, from, envelope.runId(), ask.items());
+                responder.answer(from, envelope.runId(), ask.items());
             }
             case Message.Tell tell -> recoveries.onTell(from, envelope.runId(), tell.items());
             case Message.Compare compare -> tailSync.onCompare(from, compare);
@@ -422,6 +424,17 @@ public final class LogNode {
         if (!isRegistered()) {
             return;
         }
+        writeAndSend(gathering);
+        while (leaders.takeHandoverStep()) {
+            responder.answerDeferred();
+            recoveries.wake();
+            writeAndSend(gathering);
+        }
+        prover.finishTurn();
+        context.wal().finishTurn();
+    }
+
+    private void writeAndSend(boolean gathering) {
         recoveries.finishTurn();
         recoveryQueue.advance();
         admission.noteReserve();
@@ -433,8 +446,6 @@ public final class LogNode {
         followerSessions.values().forEach(followerSession -> followerSession.acknowledge(fill));
         tailSync.finishTurn();
         leaders.finishTurn();
-        prover.finishTurn();
-        context.wal().finishTurn();
     }
 
     private long stateVersion() {

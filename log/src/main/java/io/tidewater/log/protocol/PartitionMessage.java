@@ -1,6 +1,7 @@
 package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Since;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
 import io.tidewater.log.replica.ProducerPageCopy;
@@ -61,6 +62,14 @@ public record PartitionMessage(PartitionId partition, int epoch, Body body) {
      * @param counts whether it is sure to hold all that it ever acknowledged
      */
     public record Fenced(LogSummary log, LogMark durable, boolean counts, List<Lease> leases) implements Body {}
+
+    /**
+     * Former leader to its successor, before its {@link Fenced}: its log ends here, all committed, and it passes on its lease.
+     *
+     * @param forMillis counted from when the successor began to ask
+     */
+    @Since(BorrowedLease.LEVEL)
+    public record Lent(LogMark end, long forMillis) implements Body {}
 
     /**
      * How much longer an earlier leader may rely on a replica.

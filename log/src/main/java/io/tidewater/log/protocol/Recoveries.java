@@ -63,7 +63,7 @@ final class Recoveries {
         }
         awake = false;
         long now = context.now();
-        running.values().removeIf(recovery -> recovery.isOvertaken() || finish(recovery, now));
+        running.values().removeIf(recovery -> finish(recovery, now));
         reportAwaited(now);
         asks.forEach((nodeId, items) -> {
             leaders.link(nodeId).noteAsked(items);
@@ -142,6 +142,10 @@ final class Recoveries {
     }
 
     private boolean finish(Recovery recovery, long now) {
+        if (recovery.isOvertaken()) {
+            recovery.partition.stopBorrowing();
+            return true;
+        }
         boolean started = recovery.advance(now);
         if (started) {
             leaders.lead(recovery.partition, recovery.assignment, recovery.notBeforeMillis());

@@ -102,6 +102,10 @@ final class Recovery {
         this.source = context.nodeId();
         this.beganMillis = context.now();
         this.stepSinceMillis = beganMillis;
+        partition.stopBorrowing();
+        if (predecessor != null ? recoveries.seemsAlive(predecessor) : partition.leadership != null) {
+            partition.borrowed = new BorrowedLease(replica, assignment.epoch(), beganMillis);
+        }
     }
 
     boolean isOvertaken() {
@@ -140,6 +144,9 @@ final class Recovery {
             askAtMillis = Long.MAX_VALUE;
             recoveries.readCatalog(this);
         }
+        if (partition.borrowed != null) {
+            partition.borrowed.publish(partition.borrowed.lentUntilMillis(), now);
+        }
         return step == Step.START
                 && replica.append(
                         LogRecord.Kind.START,
@@ -156,6 +163,11 @@ final class Recovery {
                         && recoveries.isRegistered(from, runId)
                         && !prefersOthersTo(from)) {
                     answers.put(from, new Answer(from, runId, fenced, context.now()));
+                }
+            }
+            case PartitionMessage.Lent(LogMark end, long forMillis) -> {
+                if (partition.borrowed != null && recoveries.isRegistered(from, runId)) {
+                    partition.borrowed.take(end, beganMillis + forMillis);
                 }
             }
             case PartitionMessage.Fetched(long answered, boolean hasTarget) -> {
@@ -274,6 +286,10 @@ final class Recovery {
         }
         if (predecessor == null || answers.containsKey(predecessor) || !isWorthWaitingFor(predecessor, now)) {
             partition.raiseFence(assignment.epoch(), context.runId(), now);
+            LocalPartition.Loan own = partition.loanTo(assignment.epoch());
+            if (own != null && partition.borrowed != null) {
+                partition.borrowed.take(own.end(), own.untilMillis());
+            }
             enter(Step.FENCE, now);
         } else if (now >= askAtMillis) {
             askAtMillis = now

@@ -1,9 +1,12 @@
 package io.tidewater.log.protocol;
 
+import io.tidewater.core.PartitionId;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Replica;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A replica's side of a new leader's {@link Recovery}: it answers the fences and fetches of one {@link Message.Ask}.
@@ -13,43 +16,64 @@ final class RecoveryResponder {
     /** A fetch has one answer under way at a time, so that is as big as this many messages of a stream. */
     private static final long MESSAGES_PER_ANSWER = 16;
 
+    /** A fence that waits for this node's leadership to finish its writes. */
+    private record Deferred(String asker, long askerRunId, PartitionMessage item) {}
+
     private final LogContext context;
     private final LocalPartitions partitions;
-    private final long askerRunId;
-    private final List<PartitionMessage> answers = new ArrayList<>();
+    private final Map<PartitionId, Deferred> deferred = new LinkedHashMap<>();
+
+    // Of the answer that is being made.
+    private List<PartitionMessage> answers = new ArrayList<>();
     private long roomBytes;
 
-    private RecoveryResponder(LogContext context, LocalPartitions partitions, long askerRunId) {
+    RecoveryResponder(LogContext context, LocalPartitions partitions) {
         this.context = context;
         this.partitions = partitions;
-        this.askerRunId = askerRunId;
-        this.roomBytes = MESSAGES_PER_ANSWER * context.limits().messageBytes();
     }
 
-    static void answer(
-            LogContext context,
-            LocalPartitions partitions,
-            String asker,
-            long askerRunId,
-            List<PartitionMessage> items) {
-        RecoveryResponder responder = new RecoveryResponder(context, partitions, askerRunId);
-        items.forEach(responder::answer);
-        if (!responder.answers.isEmpty()) {
-            context.send(asker, new Message.Tell(responder.answers));
+    void answer(String asker, long askerRunId, List<PartitionMessage> items) {
+        roomBytes = MESSAGES_PER_ANSWER * context.limits().messageBytes();
+        items.forEach(item -> answer(asker, askerRunId, item));
+        if (!answers.isEmpty()) {
+            context.send(asker, new Message.Tell(answers));
+            answers = new ArrayList<>();
         }
     }
 
-    private void answer(PartitionMessage item) {
+    /** Answers the fences whose leaderships have finished their writes, without waiting to be asked again. */
+    void answerDeferred() {
+        Map<Map.Entry<String, Long>, List<PartitionMessage>> byAsker = new LinkedHashMap<>();
+        for (Deferred one : deferred.values()) {
+            byAsker.computeIfAbsent(Map.entry(one.asker(), one.askerRunId()), _ -> new ArrayList<>())
+                    .add(one.item());
+        }
+        deferred.clear();
+        byAsker.forEach((asker, items) -> answer(asker.getKey(), asker.getValue(), items));
+    }
+
+    private void answer(String asker, long askerRunId, PartitionMessage item) {
         LocalPartition partition = partitions.findOrJoin(item);
-        if (partition == null || item.epoch() < partition.fence() || !partition.readyToYield(item.epoch())) {
+        if (partition == null || item.epoch() < partition.fence()) {
             return;
         }
-        partition.raiseFence(item.epoch(), askerRunId, context.now());
+        if (!partition.readyToYield(item.epoch())) {
+            deferred.put(item.partition(), new Deferred(asker, askerRunId, item));
+            return;
+        }
+        deferred.remove(item.partition());
+        long now = context.now();
+        partition.raiseFence(item.epoch(), askerRunId, now);
         if (item.body() instanceof PartitionMessage.Fetch fetch) {
             fetch(item, fetch, partition.replica);
-        } else {
-            add(item, partition.answerFence(context.now()));
+            return;
         }
+        LocalPartition.Loan loan = partition.loanTo(item.epoch());
+        if (loan != null && item.body() instanceof PartitionMessage.Fence(long askedForMillis)) {
+            long leftMillis = (loan.untilMillis() - now) * LogTiming.LEASE_USED_MILLIS / LogTiming.LEASE_GRANTED_MILLIS;
+            add(item, new PartitionMessage.Lent(loan.end(), askedForMillis + leftMillis));
+        }
+        add(item, partition.answerFence(now));
     }
 
     private void fetch(PartitionMessage item, PartitionMessage.Fetch fetch, Replica replica) {

@@ -21,7 +21,7 @@ public final class LeaderLease {
         return millis < unvouchedUntilMillis;
     }
 
-    boolean holdsAt(long nowMillis) {
+    public boolean holdsAt(long nowMillis) {
         return nowMillis < untilMillis;
     }
 }

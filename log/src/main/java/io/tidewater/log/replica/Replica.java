@@ -73,6 +73,7 @@ public final class Replica {
     private long snapshotDurable;
 
     private volatile @Nullable LeaderLease lease;
+    private volatile @Nullable LeaderLease borrowed;
     private volatile long committedPosition;
     private volatile long sealableBytes;
 
@@ -211,6 +212,11 @@ public final class Replica {
     /** Tells readers under which lease this node answers for the partition, or that it does not. */
     public void setLed(@Nullable LeaderLease value) {
         lease = value;
+    }
+
+    /** The same for a node that is about to lead, and gives only the committed position meanwhile. */
+    public void setBorrowed(@Nullable LeaderLease value) {
+        borrowed = value;
     }
 
     public LogSummary summary() {
@@ -435,9 +441,12 @@ public final class Replica {
         return lease != null;
     }
 
+    /** In a move each of the two is set before the other is cleared, so a reader finds one. */
     @Nullable
     LeaderLease lease() {
-        return lease;
+        LeaderLease found = lease;
+        found = found != null ? found : borrowed;
+        return found != null ? found : lease;
     }
 
     long sealableBytes() {

@@ -136,12 +136,17 @@ public final class Promises {
         proved.forEach(led -> checkFigures(node, led));
         long[] published = node.log().reader().provePositions(TABLE, node::clockMillis);
         Invariant.WATERMARKS_NEVER_GO_BACK.require(
-                Arrays.equals(
-                        proved.stream().mapToLong(LedPartition::replicated).toArray(),
-                        Arrays.stream(published)
-                                .filter(position -> position >= 0)
-                                .toArray()),
+                proved.stream().allMatch(led -> published[led.partition()] == led.replicated()),
                 () -> node.id() + " shows other threads " + Arrays.toString(published) + " but proves " + proved);
+        // In a move, a node gives a position without any other figure.
+        for (int partition = 0; partition < published.length; partition++) {
+            long position = published[partition];
+            long shown = replicated(partition);
+            Invariant.WATERMARKS_NEVER_GO_BACK.require(
+                    position < 0 || position == shown,
+                    () -> "%s shows other threads %s, but %s is replicated"
+                            .formatted(node.id(), Position.describe(position), Position.describe(shown)));
+        }
         long backlog = node.log().load().backlogBytes();
         Invariant.OVERLOAD_IS_REFUSED.require(
                 backlog <= MAX_BUDGETS * world.limits.backlogBytes(),

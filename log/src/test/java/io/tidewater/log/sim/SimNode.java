@@ -167,6 +167,11 @@ public final class SimNode {
         }
 
         @Override
+        public int featureLevel() {
+            return world.featureLevel;
+        }
+
+        @Override
         public long nowMillis() {
             return (long) ((scheduler.now() - bornMillis) * clockRate);
         }

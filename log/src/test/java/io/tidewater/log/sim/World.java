@@ -1,5 +1,6 @@
 package io.tidewater.log.sim;
 
+import io.tidewater.core.Build;
 import io.tidewater.core.Position;
 import io.tidewater.log.protocol.LogLimits;
 import java.util.List;
@@ -18,6 +19,8 @@ public final class World {
     public final Promises promises;
     public final ControlPlane control;
     public final Lake lake;
+
+    int featureLevel = Build.STABLE_LEVEL;
 
     /** The checks read every partition, which is too slow for thousands. */
     boolean checksEveryStep = true;

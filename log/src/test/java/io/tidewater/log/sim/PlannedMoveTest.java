@@ -1,0 +1,117 @@
+package io.tidewater.log.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Level;
+import io.tidewater.core.Position;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 leads partitions 0 and 4, on nodes 0 to 2. Times are simulated, and {@link SimReader} checks every answer. */
+class PlannedMoveTest {
+    private static final int ONE_WAY_MILLIS = 5;
+
+    /** With the simulation's jitter, and the end of a turn at either node. */
+    private static final int ROUND_TRIP_MILLIS = 2 * (ONE_WAY_MILLIS + 3);
+
+    private static final List<String> SWAPPED = List.of("n0", "n1", "n3");
+
+    private final Scene scene = new Scene(4, 5, Position.ROLLOVER_INDEX, 256 << 10);
+    private final SimReader reader = new SimReader(scene.world);
+
+    PlannedMoveTest() {
+        scene.world.network.delayMillis = ONE_WAY_MILLIS;
+        scene.controller.setMaxNewsMillis(1);
+        scene.scheduler.runFor(1_000);
+    }
+
+    @Test
+    void keepsThePromisesUnderAimedFaults() {
+        MoveSimulation.SEEDS.runFromProperties(150);
+    }
+
+    @Test
+    void aNewLeaderGivesThePositionAfterOneRoundTrip() {
+        long position = scene.write(0, 5, Level.REPLICATED).value().position();
+        scene.controller.elect(0, "n1");
+        scene.scheduler.runFor(2);
+
+        List<long[]> answers = new ArrayList<>();
+        reader.askLeader(scene.node(1), answers::add);
+
+        assertThat(scene.until(() -> !answers.isEmpty())).isLessThanOrEqualTo(ROUND_TRIP_MILLIS);
+        assertThat(answers.getFirst()[0]).isEqualTo(position);
+        assertThat(scene.isServed(0)).isFalse();
+    }
+
+    @Test
+    void aSwapOfReplicasHoldsUpNoReadHoweverLongItsActivationTakes() {
+        scene.pour(0, 5, 3);
+        scene.scheduler.runFor(100);
+        scene.controller.reassign(0, "n0", SWAPPED);
+        scene.scheduler.runFor(2);
+        scene.controller.setQuorum(false);
+
+        assertThat(unansweredMillis(2_000)).isZero();
+        assertThat(scene.isServed(0)).isFalse();
+    }
+
+    @Test
+    void belowItsFeatureLevelNoLeaseIsLent() {
+        scene.world.featureLevel = 7;
+        scene.controller.reassign(0, "n0", SWAPPED);
+        scene.scheduler.runFor(2);
+        scene.controller.setQuorum(false);
+        scene.scheduler.runFor(200);
+
+        assertThat(unansweredMillis(100)).isEqualTo(100);
+    }
+
+    /** Their next ticks and repeated questions fall differently for each time. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 13})
+    void aLeaderHandsOverAsSoonAsItsLastWriteIsReplicated(int pauseMillis) {
+        scene.scheduler.runFor(pauseMillis);
+        scene.world.network.delayTo(scene.node(1), 40);
+        scene.world.network.delayTo(scene.node(2), 40);
+        scene.write(0, 5, Level.ACCEPTED);
+        scene.world.network.delayTo(scene.node(1), 0);
+        scene.world.network.delayTo(scene.node(2), 0);
+        scene.controller.elect(0, "n1");
+        long before = scene.world.promises.replicated(0);
+        scene.until(() -> scene.world.promises.replicated(0) > before);
+
+        assertThat(scene.until(() -> !scene.node(0).log().reader().isLed(World.TABLE, 0)))
+                .isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aBorrowerThatIsCutOffGivesNothingOnceAnotherServes() {
+        scene.controller.elect(0, "n1");
+        scene.until(() -> positionAt(scene.node(1)) >= 0);
+        scene.world.isolate(scene.node(1));
+        scene.controller.setReachable(scene.node(1), false);
+        scene.controller.replaceLeader(0, scene.node(0));
+        scene.until(() -> scene.isServed(0));
+
+        assertThat(positionAt(scene.node(1))).isNegative();
+    }
+
+    /** For how many of the next milliseconds a question to the partition's leader gets no position. */
+    private int unansweredMillis(int millis) {
+        List<long[]> answers = new ArrayList<>();
+        for (int left = millis; left > 0; left--) {
+            reader.askLeader(scene.world.leader(0), answers::add);
+            scene.scheduler.runFor(1);
+        }
+        scene.until(() -> answers.size() == millis);
+        return (int) answers.stream().filter(positions -> positions[0] < 0).count();
+    }
+
+    private static long positionAt(SimNode node) {
+        return node.log().reader().provePositions(World.TABLE, node::clockMillis)[0];
+    }
+}
