@@ -560,6 +560,7 @@ class SerialEditsTest {
             by_view | DELETE FROM $t WHERE abs(g) IN (FROM $t_view) | CREATE OR REPLACE VIEW $t_view AS FROM $t_other WHERE n < 2 | g
             by_replace | INSERT INTO $t REPLACE WHERE abs(g) IN (FROM $t_view) SELECT 1, 1, 5 | CREATE OR REPLACE VIEW $t_view AS FROM $t_other WHERE n < 2 | g
             by_table | UPDATE $t SET a = 1 WHERE abs(g) IN (FROM $t_other) | DROP VIEW $t_view; ALTER TABLE $t_other RENAME TO $t_all; CREATE VIEW $t_other AS FROM $t_all WHERE n < 2 | g
+            by_case | DELETE FROM $t WHERE abs(g) IN (FROM $t_view) | DROP VIEW $t_view; CREATE VIEW $t_VIEW AS FROM $t_other WHERE n < 2 | g
             by_column | DELETE FROM $t WHERE abs(g) < 3 | ALTER TABLE $t RENAME COLUMN g TO h; ALTER TABLE $t RENAME COLUMN a TO g | h
             """)
     void aConditionIsNotRunAgainOnceItsNamesMeanOtherwise(String table, String held, String changes, String column)

@@ -24,12 +24,12 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.resolve.LiveScans;
 import io.tidewater.sql.resolve.ResolveTools;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -164,7 +164,7 @@ final class EditJudge {
     }
 
     private static Map<String, Object> meaningsIn(ClusterState state) {
-        Map<String, Object> meanings = new HashMap<>();
+        Map<String, Object> meanings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         state.liveTables().map(TablePlacement::definition).forEach(table -> {
             meanings.put(table.name(), table.id());
             table.views().forEach(view -> meanings.put(view.name(), view.id()));
