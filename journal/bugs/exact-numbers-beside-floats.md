@@ -8,7 +8,7 @@
 **Cause.** DuckDB brings all operands of IN and BETWEEN to one type. PostgreSQL compares each bound, and each item that names a column, by itself, and compares a `real` with an exact number as `float8`.
 The port also writes an array parameter as an IN list, whose numbers PostgreSQL rounds to a `real` that they meet. The UPDATE's guard asked for the type of a NULL that has none.
 
-**Fix.** Where an exact number meets a float, the translator follows PostgreSQL's steps. An unrolled array that a `real` could round names its first element four times, which the translator recognizes. A function as the mark would have broken DuckDB's dialect on that port.
+**Fix.** Where an exact number meets a float, the translator follows PostgreSQL's steps. An unrolled array that a `real` could round has [a mark](list-was-taken-for-an-array.md), which the translator recognizes. A function as the mark would have broken DuckDB's dialect on that port.
 A materialized view from before feature level 8 keeps its meaning.
 
 **Cost.** None that was measured.

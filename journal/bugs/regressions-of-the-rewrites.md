@@ -16,13 +16,13 @@
 1. The new guard for branches rebuilt a term without its digits, and copied earlier conditions to where every row computes them. It had only mended a needless error, so it is deleted.
 2. The guard left alone whatever was spelled like a key of any GROUP BY in the statement. Now that holds only in the key's own block, and not in its WHERE or within another key. An IN's left side is guarded even if it is a key. A view from before feature level 8 has the guards of 0.6.0.
 3. The string became one type before the comparisons were taken apart. It now stays a string, and takes each operand's type in turn. That mends BETWEEN too. A first try handled only strings that had become exact numbers, and missed those that had become floats.
-4. A repeated first parameter is the mark of an unrolled array. The mark is now four copies. That is a rarer form, and no closed rule. A function as the mark would be unknown to nodes of 0.6.0.
+4. A repeated first parameter is the mark of an unrolled array. The mark became four copies, which was only a rarer form, and [has been replaced](list-was-taken-for-an-array.md). A function as the mark would be unknown to nodes of 0.6.0.
 5. The limit on a formula's quick test was chosen for materialized views. Other statements now have 500 nodes, and no longer 120.
 6. The pattern needed a time with a colon just before the abbreviation. In `strptime` and in a function's zone it now counts anywhere.
 
 The seeded comparison had missed them. It draws no `real`, no quotient with endless digits, and no WHERE beside its computed keys.
 
-**What stays.** `CASE WHEN n <> 0 THEN 12 / n IN (SELECT ...) END` fails on a zero, as in 0.6.0. A list that begins with one parameter four times is taken for an array. Both have a test that expects the failure.
+**What stays.** `CASE WHEN n <> 0 THEN 12 / n IN (SELECT ...) END` fails on a zero, as in 0.6.0. It has a test that expects the failure.
 
 **Cost.** A regular expression for each row whose zone is a column. The seeded comparison no longer draws a CASE as the guard of an IN.
 

@@ -183,25 +183,32 @@ def test_a_view_guards_the_list_of_its_key(postgres: psycopg.Connection, port: p
 def test_a_repeated_parameter_is_no_array(
     postgres: psycopg.Connection, port: psycopg.Connection, value: object
 ) -> None:
-    sql = "SELECT id FROM rw_bills WHERE r IN (%(a)s, %(a)s, %(a)s)"
+    sql = "SELECT id FROM rw_bills WHERE r IN (%(a)s, %(a)s, %(a)s, %(a)s, (%(a)s))"
     assert port.execute(sql, {"a": value}).fetchall() == postgres.execute(sql, {"a": value}).fetchall() == [(1,)]
 
 
-@pytest.mark.usefixtures("bills")
-def test_expected_failure_of_a_parameter_that_begins_a_list_four_times(
-    postgres: psycopg.Connection, port: psycopg.Connection
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "('0.3', id) IN ((r, 1), (f, 2))",
+        "('0.3', id) IN ((f, 1), (r, 2))",
+        "('0.3', id) NOT IN ((r, 1), (f, 2), (m, 3))",
+        "('0.3', id) IN ((m, 1), (r, 2), (0.3, 3))",
+        "('0.3', id) BETWEEN (r, 0) AND (r, 9)",
+        "('0.3', id) BETWEEN (f, 0) AND (r, 9)",
+        "('0.3', id) IN (SELECT 0.3::real, 2)",
+        "(r, id) IN (('0.3', 1), (f, 2))",
+        "(f, id) IN (('0.3', 1), (r, 2))",
+        "('0.3', id) IN ((r, 0), " + ", ".join(f"(f, {each})" for each in range(2, 200)) + ")",
+    ],
+    ids=lambda condition: condition[:50],
+)
+def test_a_string_in_a_pair_takes_the_type_of_each_float(
+    postgres: psycopg.Connection, port: psycopg.Connection, condition: str
 ) -> None:
-    """A known issue: it is taken for the mark of an array, whose numbers are not rounded to a real."""
-    sql = "SELECT id FROM rw_bills WHERE r IN (%(a)s, %(a)s, %(a)s, %(a)s)"
-    assert [each.execute(sql, {"a": Decimal("0.1")}).fetchall() for each in (postgres, port)] == [[(1,)], []]
-
-
-def test_expected_failure_of_a_string_in_a_pair_beside_two_floats(
-    postgres: psycopg.Connection, port: psycopg.Connection
-) -> None:
-    """A known issue: the string does not take each pair's type in turn."""
-    sql = "SELECT id FROM (VALUES (2, 0.3::real, 0.3::float8)) t (id, r, f) WHERE ('0.3', id) IN ((r, 1), (f, 2))"
-    assert [each.execute(sql).fetchall() for each in (postgres, port)] == [[(2,)], []]
+    rows = "SELECT id, 0.3::real AS r, 0.3::float8 AS f, 0.3 AS m FROM (VALUES (1), (2), (3), (4)) v (id)"
+    sql = f"SELECT id FROM ({rows}) t WHERE {condition} ORDER BY id"
+    assert port.execute(sql).fetchall() == postgres.execute(sql).fetchall() != []
 
 
 def test_expected_failure_of_a_subquery_in_a_branch(postgres: psycopg.Connection, port: psycopg.Connection) -> None:
@@ -242,6 +249,9 @@ def test_exact_numbers_meet_floats_one_by_one(postgres: psycopg.Connection, port
         ("r = ANY(%s::numeric[])", [[Decimal("0.1"), Decimal("0.5")]]),
         ("r <> ALL(%s)", [[Decimal("0.1")]]),
         ("r = ANY(%s)", [[16777217, 1]]),
+        ("r = ANY(%s)", [[None, Decimal("0.1"), Decimal("0.5")]]),
+        ("r * (1 + 0 * random())::real = ANY(%s)", [[Decimal("0.1"), Decimal("0.5")]]),
+        ("b = ANY(%s) OR m <> ALL(%s)", [[16777217, 1], [Decimal("0.1"), Decimal("0.5")]]),
         ("r IN (%s, %s)", [Decimal("0.1"), Decimal("0.5")]),
     ]
     for condition, values in conditions:

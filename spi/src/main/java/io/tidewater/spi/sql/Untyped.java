@@ -13,6 +13,9 @@ public record Untyped(@Nullable String text, String ownType, boolean isText) {
     /** What begins the string that stands for one in a statement. Its index follows. */
     public static final String MARK = "\1untyped ";
 
-    /** A list after IN that begins with this many copies of a parameter stands for an array, whose numbers keep their own type. */
-    public static final int ARRAY_MARK_COPIES = 4;
+    /**
+     * A list after IN that ends in {@code CASE WHEN 'this' IS NOT NULL THEN first_item END} stands for an array, whose numbers keep their
+     * own type. To a node that does not know the mark, it only repeats an item.
+     */
+    public static final String ARRAY_MARK = "\1array";
 }

@@ -4,6 +4,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.spi.sql.SqlDialect;
+import io.tidewater.spi.sql.Untyped;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -427,7 +428,25 @@ final class Expressions {
         return terms.over(Expr.Call.of("row", fields.stream().map(Term::expr).toArray(Expr[]::new)), fields);
     }
 
-    private Term compound(Expr expr, Namespace names, boolean isRewritten) {
+    /** See {@link Untyped#ARRAY_MARK}. */
+    private static boolean isTestOfArray(Expr expr) {
+        return (Exprs.isOperation(expr, Operator.IN) || Exprs.isOperation(expr, Operator.NOT_IN))
+                && expr.children().size() > 2
+                && Exprs.isOperation(expr.children().getLast(), Operator.CASE)
+                && expr.children()
+                        .getLast()
+                        .children()
+                        .getFirst()
+                        .contains(Expr.Literal.of(Untyped.ARRAY_MARK)::equals);
+    }
+
+    private Term compound(Expr written, Namespace names, boolean isRewritten) {
+        boolean isOfArray = isRewritten && isTestOfArray(written);
+        Expr expr = isOfArray
+                ? new Expr.Operation(
+                        ((Expr.Operation) written).operator(),
+                        written.children().subList(0, written.children().size() - 1))
+                : written;
         List<Term> operands = new ArrayList<>();
         if (Exprs.isOperation(expr, Operator.ELEMENT)) {
             subscripted.add(expr.children().getFirst());
@@ -445,13 +464,16 @@ final class Expressions {
                             : translate(child, names));
             return operands.getLast().expr();
         });
+        if (isOfArray && operands.getFirst().kind() == TypeKind.FLOAT4) {
+            operands.set(0, terms.cast(operands.getFirst(), "DOUBLE"));
+        }
         Optional<Term> ofJsonb = isRewritten
                 ? new JsonbRules(terms).translate(rebuilt, operands, given -> rule(withChildren(rebuilt, given), given))
                 : Optional.empty();
         if (ofJsonb.isPresent()) {
             return ofJsonb.get();
         }
-        if (isRewritten && Exprs.isOperation(expr, Operator.IN) && filters.contains(expr)) {
+        if (isRewritten && Exprs.isOperation(expr, Operator.IN) && filters.contains(written)) {
             return operations.among(Operator.IN, operands, true);
         }
         if (isRewritten && isJunction(expr)) {

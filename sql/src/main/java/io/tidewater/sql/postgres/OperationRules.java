@@ -1,12 +1,13 @@
 package io.tidewater.sql.postgres;
 
-import io.tidewater.spi.sql.Untyped;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -92,6 +93,34 @@ final class OperationRules {
                 : conversions.cast(value, other.get().sqlType());
     }
 
+    private List<Term> fieldsTypedFor(Term row, Term other) {
+        List<Term> fields = row.fields();
+        return terms.copiesOperands() || fields.size() != other.fields().size()
+                ? fields
+                : IntStream.range(0, fields.size())
+                        .mapToObj(index ->
+                                typedFor(fields.get(index), other.fields().get(index)::kind))
+                        .toList();
+    }
+
+    /** For DuckDB's own IN, which gives each field one type in all rows, and would make text of a number beside a string. */
+    private List<Term> withoutNumberStrings(List<Term> rows) {
+        Map<Integer, TypeKind> kinds = new HashMap<>();
+        Function<Integer, TypeKind> common = index -> Terms.common(rows.stream()
+                .map(row -> row.fields().get(index))
+                .filter(field -> field.string() == null)
+                .toList());
+        List<Term> typed = new ArrayList<>();
+        for (Term row : rows) {
+            List<Term> fields = IntStream.range(0, row.fields().size())
+                    .mapToObj(index -> typedFor(row.fields().get(index), () -> kinds.computeIfAbsent(index, common)))
+                    .toList();
+            Expr[] values = fields.stream().map(Term::expr).toArray(Expr[]::new);
+            typed.add(fields.equals(row.fields()) ? row : terms.over(Expr.Call.of("row", values), fields));
+        }
+        return typed;
+    }
+
     private Term distinct(Operator operator, Term left, Term right) {
         List<Term> lefts = left.fields();
         if (lefts.isEmpty() || lefts.size() != right.fields().size()) {
@@ -121,8 +150,8 @@ final class OperationRules {
 
     /** In DuckDB a row's null is a value like any other, which equals another null and comes after all else. */
     private Term compare(Operator operator, Term left, Term right) {
-        List<Term> lefts = left.fields();
-        List<Term> rights = right.fields();
+        List<Term> lefts = fieldsTypedFor(left, right);
+        List<Term> rights = fieldsTypedFor(right, left);
         if (left.digits() != null && Numerics.vary(List.of(left, right))) {
             return terms.operation(operator, List.of(numerics.compare(left, right), terms.literal(Expr.Literal.of(0))))
                     .withKind(TypeKind.BOOL);
@@ -161,22 +190,6 @@ final class OperationRules {
                         .allMatch(row -> row.fields().size() == value.fields().size());
         if (list.size() > 1 && meetsFloat(operands)) {
             return amongFloats(operator, value, list);
-        }
-        // See UnrolledStatement: this is an array, whose elements keep their type.
-        if (list.size() >= Untyped.ARRAY_MARK_COPIES
-                && list.getFirst().expr().contains(Expr.Parameter.class::isInstance)
-                && list.stream()
-                                .limit(Untyped.ARRAY_MARK_COPIES)
-                                .map(Term::expr)
-                                .distinct()
-                                .count()
-                        == 1
-                && value.kind() == TypeKind.FLOAT4) {
-            return among(
-                    operator,
-                    Stream.concat(Stream.of(terms.cast(value, "DOUBLE")), list.stream())
-                            .toList(),
-                    isFilter);
         }
         // A list's constants take a REAL's type, but each of its columns is compared by itself.
         if (list.size() > 1 && value.kind() == TypeKind.FLOAT4 && list.stream().anyMatch(Term::namesColumn)) {
@@ -225,7 +238,7 @@ final class OperationRules {
             any = terms.fill(
                     "CASE WHEN $1 THEN %s ELSE $2 END".formatted(withNull),
                     all(Operator.OR, tests),
-                    terms.operation(Operator.IN, operands));
+                    terms.operation(Operator.IN, terms.copiesOperands() ? operands : withoutNumberStrings(operands)));
         }
         return operator == Operator.IN ? any : terms.operation(Operator.NOT, List.of(any));
     }

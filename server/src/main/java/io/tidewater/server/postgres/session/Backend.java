@@ -89,7 +89,8 @@ final class Backend {
         if (known.description != null && known.version == version) {
             return known.description;
         }
-        UnrolledStatement flat = UnrolledStatement.of(sql.text(), declaredOids, List.of());
+        UnrolledStatement flat = UnrolledStatement.of(
+                sql.text(), declaredOids, List.of(), session.variables().dialect());
         String text = isRead ? dialect.query(flat) : dialect.change(flat);
         SqlService.Description found = flat.rollUp(explaining(sql, () -> {
             UntypedValues untyped = new UntypedValues(flat.withSql(text), List.of(), true);
@@ -412,7 +413,8 @@ final class Backend {
 
     private UnrolledStatement unroll(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         return LongNumerics.spellOut(
-                UnrolledStatement.of(sql, declaredOids, parameters),
+                UnrolledStatement.of(
+                        sql, declaredOids, parameters, session.variables().dialect()),
                 session.variables().dialect());
     }
 

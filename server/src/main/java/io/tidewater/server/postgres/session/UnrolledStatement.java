@@ -10,6 +10,7 @@ import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.BindParameters;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.sql.SqlDialect;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.Untyped;
 import java.math.BigDecimal;
@@ -40,20 +41,22 @@ public record UnrolledStatement(
     private record Membership(int start, int end, String opening, String cast, String closing) {}
 
     /** With no values, as when a statement is only described, every array has one element. */
-    static UnrolledStatement of(String sql, List<Integer> declaredOids, List<@Nullable Object> values) {
-        return of(sql, declaredOids, values, true, Objects::isNull);
+    static UnrolledStatement of(
+            String sql, List<Integer> declaredOids, List<@Nullable Object> values, SqlDialect dialect) {
+        return of(sql, declaredOids, values, dialect, true, Objects::isNull);
     }
 
     /** For DuckDB's dialect, in which a NULL in place of an array is an empty one. */
     public static UnrolledStatement ofArraysOnly(
             String sql, List<@Nullable Object> values, Predicate<@Nullable Object> isNullElement) {
-        return of(sql, List.of(), values, false, isNullElement);
+        return of(sql, List.of(), values, SqlDialect.DUCKDB, false, isNullElement);
     }
 
     private static UnrolledStatement of(
             String sql,
             List<Integer> declaredOids,
             List<@Nullable Object> values,
+            SqlDialect dialect,
             boolean unrollsNulls,
             Predicate<@Nullable Object> isNullElement) {
         requireRoom(sql.length());
@@ -95,14 +98,15 @@ public record UnrolledStatement(
             StringBuilder elements = new StringBuilder(lexeme.value()).append(cast);
             if (array != null) {
                 flat.set(index, array.isEmpty() ? null : array.getFirst());
-                if (membership != null && unrollsNulls && mayRoundAsReals(array)) {
-                    elements.repeat(", " + lexeme.value() + cast, Untyped.ARRAY_MARK_COPIES - 1);
-                }
                 for (int element = 1; element < array.size(); element++) {
                     flat.add(array.get(element));
                     oids.add(oids.get(index));
                     elements.append(", $").append(flat.size()).append(cast);
                     requireRoom(result.length() + elements.length());
+                }
+                if (membership != null && dialect == SqlDialect.POSTGRES && mayRoundAsReals(array)) {
+                    elements.append(", CASE WHEN '%s' IS NOT NULL THEN %s%s END"
+                            .formatted(Untyped.ARRAY_MARK, lexeme.value(), cast));
                 }
             }
             boolean empty = array != null && array.isEmpty();
@@ -139,10 +143,7 @@ public record UnrolledStatement(
         return !isLoop && Stream.of("[", "|", ".").noneMatch(next -> is(lexemes, at + 1, next));
     }
 
-    /**
-     * In PostgreSQL, a list's numbers are rounded to a REAL that they meet, and an array's are not. The first element is then repeated,
-     * which tells the translator so, and changes no answer in DuckDB's dialect.
-     */
+    /** In PostgreSQL, a list's numbers are rounded to a REAL that they meet, and an array's are not. */
     private static boolean mayRoundAsReals(List<?> array) {
         return array.stream()
                 .anyMatch(element -> element instanceof BigDecimal

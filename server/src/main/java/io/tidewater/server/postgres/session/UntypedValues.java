@@ -416,7 +416,7 @@ final class UntypedValues {
         }
         // As in '0.1' IN (real_column, 0.2), where the translator gives the string each type in turn.
         if (use.parameter() < 0
-                && place != Place.FIELD
+                && (place != Place.FIELD || met.how() == How.OPERAND)
                 && met.types().size() > 1
                 && met.types().stream().anyMatch(FLOATS::contains)) {
             return Optional.empty();
