@@ -175,6 +175,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                 writeMark(end, out.writeByte(18));
                 out.writeLong(forMillis);
             }
+            case PartitionMessage.Stopped(long runId) -> out.writeByte(19).writeLong(runId);
             case Fence(long unansweredMillis) -> out.writeByte(9).writeLong(unansweredMillis);
             case Fenced(LogSummary log, LogMark durable, boolean counts, List<PartitionMessage.Lease> leases) -> {
                 writeSummary(log, out.writeByte(10));
@@ -220,6 +221,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 16 -> new PartitionMessage.Through(in.readLong());
             case 17 -> new PartitionMessage.Noted(in.readLong());
             case 18 -> new PartitionMessage.Lent(readMark(in), in.readLong());
+            case 19 -> new PartitionMessage.Stopped(in.readLong());
             default -> throw new IllegalArgumentException("No log item has tag " + tag);
         };
     }

@@ -162,8 +162,10 @@ final class FollowerSession {
         LocalPartition partition = partitions.find(record.partition());
         int epoch = Position.epoch(record.position());
         if (partition == null || !partition.follows(this, epoch)) {
-            owesNotice = true;
-            return false;
+            // A slow follower can get a former leader's last records after its successor's probe.
+            boolean isNeedless = partition != null && partition.hasStopped(runId, epoch);
+            owesNotice |= !isNeedless;
+            return isNeedless;
         }
         Replica replica = partition.replica;
         if (!replica.isFollowedBy(record)) {
@@ -189,6 +191,10 @@ final class FollowerSession {
             return true;
         }
         LocalPartition partition = partitions.find(item.partition());
+        if (partition != null && item.body() instanceof PartitionMessage.Stopped(long stoppedRunId)) {
+            partition.noteStopped(stoppedRunId, item.epoch());
+            return true;
+        }
         if (partition == null || !partition.follows(this, item.epoch())) {
             return true;
         }

@@ -137,6 +137,13 @@ final class Leadership {
         return phase == Phase.SERVING;
     }
 
+    /** What followers may be told of the predecessor, or {@link LocalPartition#UNKNOWN_HOLDER}. */
+    long stoppedRunId() {
+        return context.world().featureLevel() >= BorrowedLease.LEVEL
+                ? partition.stoppedFor(epoch)
+                : LocalPartition.UNKNOWN_HOLDER;
+    }
+
     boolean givesPosition() {
         return phase == Phase.SERVING || phase == Phase.RETIRING;
     }

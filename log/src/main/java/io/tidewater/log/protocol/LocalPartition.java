@@ -56,6 +56,8 @@ final class LocalPartition {
     private boolean gaveUpLog;
     private int fence;
     private int servingEpoch;
+    private long stoppedRunId;
+    private int stoppedBelowEpoch;
     private long vouchedNumber;
     private @Nullable FollowerSession leader;
     private final List<Grant> grants = new ArrayList<>(1);
@@ -168,11 +170,30 @@ final class LocalPartition {
         return vouchedNumber;
     }
 
+    /** Hears that a run has answered the fence of this epoch. */
+    void noteStopped(long runId, int epoch) {
+        if (epoch >= stoppedBelowEpoch) {
+            stoppedRunId = runId;
+            stoppedBelowEpoch = epoch;
+        }
+    }
+
+    /** The predecessor that has answered this epoch's fence, or {@link #UNKNOWN_HOLDER}. */
+    long stoppedFor(int epoch) {
+        return epoch == stoppedBelowEpoch ? stoppedRunId : UNKNOWN_HOLDER;
+    }
+
+    /** Whether that run is known to rely no more on any lease or acknowledgment of this epoch. */
+    boolean hasStopped(long runId, int epoch) {
+        return runId == stoppedRunId && epoch < stoppedBelowEpoch;
+    }
+
     /** Shuts out the leader so far, on behalf of the given run, and remembers how long it may still rely on this node. */
     void raiseFence(int epoch, long byRunId, long nowMillis) {
         if (epoch <= fence) {
             return;
         }
+        int ended = fence;
         fence = epoch;
         vouchedNumber = 0;
         catchUpTarget = Long.MAX_VALUE;
@@ -187,8 +208,8 @@ final class LocalPartition {
         stopLeadership();
         if (leader != null) {
             grants.add(new Grant(leader.runId(), leader.grantedUntilMillis()));
-            // A leader that moves on to its own next epoch has stopped the old one itself.
-            if (leader.runId() != byRunId) {
+            // Its other partitions would all start over, which one that has stopped by itself is spared.
+            if (leader.runId() != byRunId && !hasStopped(leader.runId(), ended)) {
                 leader.endSession();
             }
         }

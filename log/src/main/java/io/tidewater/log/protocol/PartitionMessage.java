@@ -17,6 +17,10 @@ public record PartitionMessage(PartitionId partition, int epoch, Body body) {
     /** Leader to follower: makes the sender this partition's leader, and asks for a {@link Holds}. */
     public record Probe(LogMark durable) implements Body {}
 
+    /** Leader to follower, before its probe: this run has answered the fence, and so leads no earlier epoch any more. */
+    @Since(BorrowedLease.LEVEL)
+    public record Stopped(long runId) implements Body {}
+
     /** Leader to follower: records follow from {@code shared}. The log had reached {@code target} after the probe. */
     public record Resume(long shared, long target) implements Body {}
 

@@ -157,7 +157,11 @@ final class PartitionStream {
     int fill(List<PartitionMessage> items, int roomBytes) {
         if (step == Step.PROBE) {
             step = Step.AWAIT_ANSWER;
-            return add(items, new PartitionMessage.Probe(replica.mark(replica.durableNumber())), 0);
+            long stoppedRunId = leadership.stoppedRunId();
+            int bytes = stoppedRunId == LocalPartition.UNKNOWN_HOLDER
+                    ? 0
+                    : add(items, new PartitionMessage.Stopped(stoppedRunId), 0);
+            return bytes + add(items, new PartitionMessage.Probe(replica.mark(replica.durableNumber())), 0);
         }
         if (!isFollowed()) {
             return 0;

@@ -285,6 +285,7 @@ final class Recovery {
             return;
         }
         if (predecessor == null || answers.containsKey(predecessor) || !isWorthWaitingFor(predecessor, now)) {
+            answers.values().forEach(answer -> partition.noteStopped(answer.runId(), assignment.epoch()));
             partition.raiseFence(assignment.epoch(), context.runId(), now);
             LocalPartition.Loan own = partition.loanTo(assignment.epoch());
             if (own != null && partition.borrowed != null) {

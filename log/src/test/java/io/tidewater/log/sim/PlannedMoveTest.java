@@ -88,6 +88,23 @@ class PlannedMoveTest {
                 .isLessThanOrEqualTo(1);
     }
 
+    /** The follower that is no successor may still be taking the moved partition's last rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40})
+    void theFormerLeadersOtherPartitionsGoOnAsBefore(int lagMillis) {
+        scene.world.network.delayLine(scene.node(0), scene.node(2), lagMillis);
+        scene.pour(0, 5, 1);
+        scene.pour(4, 5, 1);
+        scene.scheduler.runFor(200);
+        long before = scene.world.network.endedSessions();
+
+        scene.controller.elect(0, "n1");
+        scene.until(() -> scene.isServed(0));
+        scene.scheduler.runFor(200);
+
+        assertThat(scene.world.network.endedSessions()).isEqualTo(before);
+    }
+
     @Test
     void aBorrowerThatIsCutOffGivesNothingOnceAnotherServes() {
         scene.controller.elect(0, "n1");

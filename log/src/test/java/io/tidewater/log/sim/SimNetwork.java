@@ -33,6 +33,7 @@ public final class SimNetwork {
     private final Set<List<SimNode>> deadStreams = new HashSet<>();
     private final Map<List<SimNode>, Long> lastArrival = new HashMap<>();
     private final Map<SimNode, Long> delaysTo = new HashMap<>();
+    private final Map<List<SimNode>, Long> lineDelays = new HashMap<>();
     private final Set<SimNode> droppingLarge = new HashSet<>();
 
     /** When each stream last brought bytes, or when it will have brought all that are on their way. */
@@ -40,6 +41,7 @@ public final class SimNetwork {
 
     private long sentMessages;
     private long sentBytes;
+    private long endedSessions;
 
     SimNetwork(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -68,6 +70,14 @@ public final class SimNetwork {
         delaysTo.put(to, millis);
     }
 
+    void delayLine(SimNode from, SimNode to, long millis) {
+        lineDelays.put(List.of(from, to), millis);
+    }
+
+    long endedSessions() {
+        return endedSessions;
+    }
+
     void redial(SimNode from, SimNode to) {
         deadStreams.remove(List.of(from, to));
     }
@@ -93,6 +103,7 @@ public final class SimNetwork {
         ByteBuf frame = Unpooled.buffer();
         CODEC.encode(envelope, frame);
         sentMessages++;
+        endedSessions += envelope.message() instanceof Message.SessionEnded ? 1 : 0;
         sentBytes += frame.readableBytes();
         boolean isPing = envelope.message() instanceof Message.Ping || envelope.message() instanceof Message.Pong;
         if (droppingLarge.contains(from) && frame.readableBytes() > PACKET_BYTES) {
@@ -119,7 +130,11 @@ public final class SimNetwork {
             }
             long arrival = lastArrival.merge(
                     line,
-                    scheduler.now() + delayMillis + delaysTo.getOrDefault(to, 0L) + scheduler.between(0, 2),
+                    scheduler.now()
+                            + delayMillis
+                            + delaysTo.getOrDefault(to, 0L)
+                            + lineDelays.getOrDefault(line, 0L)
+                            + scheduler.between(0, 2),
                     Math::max);
             if (!isPing) {
                 streamBusyUntil.put(line, arrival);
