@@ -19,6 +19,11 @@ record ProducerClaim(int holder, int generation, long incarnation) {
         return new ProducerClaim(holder, status.generation(), status.incarnation());
     }
 
+    /** As if a status call had told of that claim's generation, which may have been raised since. */
+    ProducerClaim after(ProducerClaim earlier) {
+        return new ProducerClaim(holder, earlier.generation, earlier.incarnation);
+    }
+
     StatusRequest ask(long tableId, String producerId, long sequence, int timeoutMillis) {
         return new StatusRequest(tableId, producerId, sequence, generation, holder, incarnation, null, timeoutMillis);
     }

@@ -332,7 +332,9 @@ final class SendWindow {
     /** The oldest batch's deadline, or a little later while answers may still settle what is in doubt. */
     private long giveUpNanos() {
         long deadline = window.getFirst().deadlineNanos;
-        long answeredBy = lastSentNanos + Math.min(ANSWER_NANOS, deliveryNanos / 4);
+        // At a leader that has been late, a status call would wait in the same queues as those answers.
+        long lateNanos = Math.min(2 * (silenceNanos - SILENCE_NANOS), deliveryNanos / 2);
+        long answeredBy = lastSentNanos + Math.max(lateNanos, Math.min(ANSWER_NANOS, deliveryNanos / 4));
         return answeredBy - deadline > 0 && isInDoubt() ? answeredBy : deadline;
     }
 

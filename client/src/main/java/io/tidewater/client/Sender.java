@@ -14,6 +14,7 @@ import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.WaitRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.wire.Method;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,9 @@ final class Sender implements Router.Follower {
     private @Nullable String leader;
     private boolean advancing;
     private @Nullable Runnable afterBacklog;
+    private @Nullable WriteAck lastAck;
+    private long lastAckSequence;
+    private ProducerClaim lastAckHold;
     private int openCalls;
     /** Since when the open calls have brought no answer. */
     private long answeredNanos;
@@ -82,6 +86,7 @@ final class Sender implements Router.Follower {
         this.partition = table.partitionOf(options.id());
         this.session = session;
         this.router = router;
+        this.lastAckHold = hold;
         this.links = options.ownConnection() ? session.nextLinks().separate() : session.nextLinks();
         this.loop = links.loop();
         this.window =
@@ -249,9 +254,15 @@ final class Sender implements Router.Follower {
             case SendStep.Replicated(HeldBatch batch, WriteAck ack) -> {
                 // Whoever sees the acknowledgment must not be told to pause for this batch.
                 behindFromNanos = window.behindFromNanos().orElse(NOT_BEHIND);
+                lastAck = ack;
+                lastAckSequence = batch.sequence();
+                lastAckHold = window.hold();
                 finish(batch, ack);
             }
             case SendStep.Failed(HeldBatch batch, Problem problem) -> {
+                if (stoppedBy == null) {
+                    remember();
+                }
                 stoppedBy = problem;
                 if (problem.outcome() == Outcome.UNKNOWN) {
                     session.unknownOutcomes().add(table.id(), options.id(), batch.sequence(), window.hold());
@@ -260,6 +271,21 @@ final class Sender implements Router.Follower {
                 batch.fail(problem);
             }
         }
+    }
+
+    private void remember() {
+        WriteStatus latest = lastAck == null
+                ? null
+                : new WriteStatus(
+                        true,
+                        Level.REPLICATED,
+                        lastAck.token(),
+                        lastAckSequence + 1,
+                        lastAckHold.generation(),
+                        lastAckHold.incarnation(),
+                        false,
+                        null);
+        session.stoppedProducers().put(table.id(), options.id(), new StoppedProducers.Memory(window.hold(), latest));
     }
 
     private void write(SendStep.Write write) {

@@ -25,6 +25,7 @@ final class Session implements AutoCloseable {
     private final Map<Long, Router> routers = new ConcurrentHashMap<>();
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final UnknownOutcomes unknownOutcomes = new UnknownOutcomes();
+    private final StoppedProducers stoppedProducers = new StoppedProducers();
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Nodes nodes;
     private final OnceCalls onceCalls;
@@ -68,6 +69,10 @@ final class Session implements AutoCloseable {
 
     UnknownOutcomes unknownOutcomes() {
         return unknownOutcomes;
+    }
+
+    StoppedProducers stoppedProducers() {
+        return stoppedProducers;
     }
 
     Links nextLinks() {

@@ -78,6 +78,8 @@ public final class Table {
     public Producer producer(ProducerOptions options) {
         // Each call names a generation. One that did not could arrive late, after a retry, and fence a later holder.
         ProducerClaim hold = ProducerClaim.draw(HOLDERS);
+        StoppedProducers.Memory earlier = session.stoppedProducers().take(id(), options.id());
+        hold = earlier == null ? hold : hold.after(earlier.hold());
         WriteStatus taken;
         do {
             taken = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, hold, Level.REPLICATED));
@@ -87,8 +89,9 @@ public final class Table {
             }
             hold = hold.after(taken);
         } while (!taken.held());
-        CompletableFuture<WriteStatus> inherited = taken.nextSequence() == 0
-                ? CompletableFuture.completedFuture(taken)
+        WriteStatus known = taken.nextSequence() == 0 ? taken : earlier == null ? null : earlier.latestAt(taken);
+        CompletableFuture<WriteStatus> inherited = known != null
+                ? CompletableFuture.completedFuture(known)
                 : status(options.id(), StatusRequest.LATEST_SEQUENCE);
         // Nodes of 0.4.0 refuse that call, and only an idle producer's flush needs its answer.
         Blocking.await(inherited.handle((_, _) -> true));

@@ -11,6 +11,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
@@ -303,6 +304,36 @@ class ProducerTest {
             assertThat(last.join().rows()).isEqualTo(value - 33);
             assertThat(producer.retryAfter()).isZero();
             assertThat(cluster.of("p").values()).isEqualTo(upTo((int) value));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProducerThatGaveUpIsOpenedAgainWithOneCallUnlessAnotherHasHadItsId(boolean isTakenOver) {
+        try (TidewaterClient client = cluster.client().build();
+                TidewaterClient another = cluster.client().build()) {
+            Producer first = client.table("t").producer(OPTIONS.deliveryTimeout(Duration.ofSeconds(2)));
+            Token written = first.send(batchOf(0)).join().token();
+            cluster.overloaded = true;
+            first.send(batchOf(-1));
+            assertThat(problemOf(first::close).outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+            cluster.overloaded = false;
+            if (isTakenOver) {
+                written = another.table("t")
+                        .producer(OPTIONS)
+                        .send(batchOf(1))
+                        .join()
+                        .token();
+            }
+            AtomicInteger calls = new AtomicInteger();
+            cluster.beforeStatus = calls::incrementAndGet;
+
+            Producer next = client.table("t").producer(OPTIONS);
+
+            assertThat(calls).hasValue(isTakenOver ? 3 : 1);
+            assertThat(next.flush().join()).isEqualTo(written);
+            next.send(batchOf(next.nextSequence())).join();
+            assertThat(cluster.of("p").values()).isEqualTo(upTo(isTakenOver ? 3 : 2));
         }
     }
 

@@ -170,6 +170,17 @@ class SendWindowTest {
         assertThat(stepsAt(1_200)).containsExactly(new SendStep.FindLeader(true));
     }
 
+    @Test
+    void aLeaderThatHasBeenLateHasLongerToAnswerTheLastAttempt() {
+        window = windowOf(2);
+        acknowledge(send(4).getFirst(), 30_000);
+        acknowledge((SendStep.Write) stepsAt(30_000).get(1), DELIVERY_MILLIS - 10);
+        assertThat(stepsAt(DELIVERY_MILLIS - 10)).hasAtLeastOneElementOfType(SendStep.Write.class);
+
+        assertThat(stepsAt(DELIVERY_MILLIS + 3_000)).doesNotHaveAnyElementsOfTypes(SendStep.Settle.class);
+        assertThat(stepsAt(DELIVERY_MILLIS + 4_000)).containsExactly(new SendStep.Settle(2));
+    }
+
     private SendStep.Write sentJustBeforeTheDeadline() {
         window = windowOf(2);
         acknowledge(send(2).getFirst(), DELIVERY_MILLIS - 10);

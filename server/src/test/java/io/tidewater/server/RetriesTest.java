@@ -143,6 +143,22 @@ class RetriesTest {
                         .get("fence")
                         .asText())
                 .isEqualTo("durable");
+
+        // A holder that gives up costs no seal.
+        Map<String, ?> givenUp = Map.of(
+                "producer",
+                "q",
+                "sequence",
+                0,
+                "generation",
+                2,
+                "holder",
+                7,
+                "level",
+                "replicated",
+                "incarnation",
+                opened.get("incarnation").asLong());
+        assertThat(status(givenUp).get("fence").asText()).isEqualTo("replicated");
     }
 
     @Test

@@ -281,14 +281,19 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
         }
     }
 
-    /** Refuses the writes that have waited so long, or whose own time would be up before the next tick. */
+    /**
+     * Refuses the writes that have waited so long, or whose own time would be up before the next tick. Their producers' later ones
+     * go too, since the log would only find that they leave a gap.
+     */
     private void refuseAfter(int millis) {
         long nowNanos = System.nanoTime();
         long tickMillis = MILLISECONDS.convert(WriteWindow.PERIOD_NANOS, NANOSECONDS);
         List<Waiting> late;
         synchronized (this) {
-            late = queue.remove(waiting -> waiting.waitedMillis(nowNanos)
-                    >= Math.min(millis, waiting.request().timeoutMillis() - tickMillis));
+            late = queue.remove(
+                    waiting -> waiting.waitedMillis(nowNanos)
+                            >= Math.min(millis, waiting.request().timeoutMillis() - tickMillis),
+                    waiting -> waiting.request().hasProducer());
         }
         late.forEach(waiting -> waiting.answer().completeExceptionally(refusal()));
     }

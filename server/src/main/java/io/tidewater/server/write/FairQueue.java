@@ -99,10 +99,14 @@ final class FairQueue<T> {
         return null;
     }
 
-    /** Takes out the items that meet the test. */
-    List<T> remove(Predicate<T> test) {
+    /** Takes out the items that meet the test, and behind each of them its sender's that meet the other. */
+    List<T> remove(Predicate<T> test, Predicate<T> follows) {
         List<T> removed = new ArrayList<>();
-        senders.values().forEach(sender -> sender.items.removeIf(item -> test.test(item) && removed.add(item)));
+        for (Sender<T> sender : senders.values()) {
+            int before = removed.size();
+            sender.items.removeIf(
+                    item -> (test.test(item) || (removed.size() > before && follows.test(item))) && removed.add(item));
+        }
         removed.forEach(item -> waitingBytes -= sizeBytes.applyAsInt(item));
         return removed;
     }

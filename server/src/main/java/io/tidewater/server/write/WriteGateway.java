@@ -359,12 +359,14 @@ public final class WriteGateway implements RowWriter {
     }
 
     /**
-     * Waits for the store if the answer needs that, and gives the level that was reached. A fence is always given a short
-     * while: one that is only replicated would go with the disks, and let an old attempt in after the restore.
+     * Waits for the store if the answer needs that, and gives the level that was reached. A fence is given a short
+     * while: one that is only replicated would go with the disks, and let an old attempt in after the restore. The exception is
+     * a holder that gives up, as thousands do under overload: the incarnation keeps its attempts out, so it needs no seal.
      */
     private CompletableFuture<WriteStatus> makeDurable(WriteStatus status, StatusRequest request) {
         boolean isRequired = request.needsDurable(status.written());
-        boolean isWanted = isRequired || (!status.written() && request.settlesAttempts());
+        boolean isOwnFence = request.holder() != 0 && request.incarnation() != 0 && request.level() == Level.REPLICATED;
+        boolean isWanted = isRequired || (!status.written() && request.settlesAttempts() && !isOwnFence);
         if (!isWanted || status.level() == Level.DURABLE || catalog.isStoreDown()) {
             return CompletableFuture.completedFuture(status);
         }

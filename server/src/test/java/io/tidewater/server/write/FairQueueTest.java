@@ -62,11 +62,21 @@ class FairQueueTest {
         add("a", 0, 10);
         add("a", 1, 10);
 
-        assertThat(queue.remove(item -> item.number() == 0)).hasSize(1);
+        assertThat(queue.remove(item -> item.number() == 0, _ -> false)).hasSize(1);
 
         assertThat(queue.poll(false).number()).isEqualTo(1);
         assertThat(queue.poll(false)).isNull();
         assertThat(queue.waitingBytes()).isZero();
+    }
+
+    @Test
+    void itemsThatDependOnARemovedOneGoWithIt() {
+        List.of(0, 1, 2).forEach(number -> add("a", number, 10));
+        add("b", 2, 10);
+
+        assertThat(queue.remove(item -> item.number() == 1, _ -> true))
+                .containsExactly(new Item("a", 1, 10), new Item("a", 2, 10));
+        assertThat(queue.waitingBytes()).isEqualTo(20);
     }
 
     private void add(String sender, int number, int bytes) {
