@@ -288,7 +288,7 @@ final class TableModel {
         return new Scans() {
             @Override
             public Result scan(ScanRequest request, Deadline deadline) {
-                boolean isBackfill = Thread.currentThread().getName().startsWith("stage-backfill");
+                boolean isBackfill = Thread.currentThread().getName().matches("stage-(backfill|gaps).*");
                 return run(engine, request, isBackfill ? backfilledRows : queriedRows, deadline);
             }
 

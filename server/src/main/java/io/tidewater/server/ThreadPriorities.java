@@ -41,7 +41,7 @@ public final class ThreadPriorities {
      */
     private static final Pattern NEEDED =
             Pattern.compile("(http-\\d|ForkJoinPool-1-|write-queue|stages|lake-(seal|hurried)"
-                    + "|stage-(mark|step|chain|save)|batch-|ZWorker|ZDriver|VM Thread|C[12] CompilerThre).*\\s*");
+                    + "|stage-(mark|step|gaps|chain|save)|batch-|ZWorker|ZDriver|VM Thread|C[12] CompilerThre).*\\s*");
 
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int REVIEWS_PER_SEARCH = 5;

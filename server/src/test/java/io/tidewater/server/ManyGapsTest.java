@@ -32,7 +32,7 @@ class ManyGapsTest {
                 if (isOn("stage-step")) {
                     stepped.set(last);
                 }
-                return last % 2 == 1 && (isOn("stage-step") || isOn("stage-backfill"))
+                return last % 2 == 1 && (isOn("stage-step") || isOn("stage-gaps"))
                         ? real.pin((long) arguments[0], PositionRanges.EMPTY)
                         : call.get();
             }));
@@ -41,7 +41,7 @@ class ManyGapsTest {
         @Override
         public Catalog catalogForQueries(Catalog real) {
             return StandIn.overridden(Catalog.class, real, Map.of("pin", (_, call) -> {
-                if (isOn("stage-backfill")) {
+                if (isOn("stage-gaps")) {
                     released.join();
                 }
                 return call.get();

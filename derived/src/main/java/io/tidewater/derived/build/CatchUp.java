@@ -83,6 +83,11 @@ final class CatchUp implements Task.Step {
         return !failures.has(partition);
     }
 
+    /** Any thread may call. */
+    boolean hasGapsWorthAwaiting() {
+        return !state.gaps().onlyPartitions(this::wantsNewRows).isEmpty();
+    }
+
     /** Why there are gaps, or empty if there are none. Any thread may call. */
     String reason() {
         String failure = failures.reason();

@@ -1,7 +1,6 @@
 package io.tidewater.derived.build;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.node.StageDependencies;
@@ -17,7 +16,6 @@ import io.tidewater.derived.store.PieceCollector;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.derived.store.StageObjects;
-import io.tidewater.scan.task.FallbackBudget;
 import io.tidewater.spi.cluster.SpareNodes;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.stage.DerivedStages;
@@ -43,11 +41,9 @@ import org.slf4j.LoggerFactory;
 public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Derivation.class);
     private static final long UPKEEP_MILLIS = 500;
-    /** To fill a gap from the hot tier costs about what one read's scan of it would, so reads wait for that. */
-    private static final long FILL_MILLIS = 4_000;
 
-    /** For what follows a move at once. A gap that must come from files gets no longer, since one read scans it sooner. */
-    private static final long BRIEF_MILLIS = 500;
+    /** A step from files may make a full piece, on a full node. */
+    private static final long HUNG_CATCH_UP_MILLIS = 15_000;
 
     /** A step takes milliseconds, or on a cold or overloaded node some tenths of a second. */
     private static final long STUCK_MILLIS = 2_000;
@@ -60,12 +56,6 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
 
     private static final int REFRESHES_PER_PATIENCE = 8;
 
-    /** A read needs no turn for this share of the hot rows that it may take. */
-    private static final int FREE_TAIL_DIVISOR = 16;
-
-    /** A search leaves rows to the stage if that would take longer than this for them. */
-    private static final long DEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
     private record OwnPieces(long manifestVersion, List<Manifest.Entry> pieces) {}
 
     private record LayerKeys(List<Layer> layers, Set<String> keys) {}
@@ -73,25 +63,25 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
     private final StageId id;
     private final String name;
     private final StepTargets marks = new StepTargets(TimeUnit.MILLISECONDS.toNanos(STUCK_MILLIS));
+    private final GapFilling filling = new GapFilling(HUNG_CATCH_UP_MILLIS);
     private final PieceKind kind;
     private final StageDependencies parts;
     private final Runnable onAdvance;
     private final DerivationState state;
     private final ManifestStore manifests;
-    private final FallbackBudget fallbackBudget;
     private final Runnable onSaved;
     private final Runnable onDisowned;
     private final SlicePatcher slicePatcher;
     private final Bequest bequest;
     private final CatchUp catchUp;
     private final LiveBuilder live;
+    private final ReadWaits readWaits;
     private final PieceMaintenance maintenance;
     private final SliceRuns runs;
     private final SliceFolder sliceFolder;
     private final SavedPieces saved;
     private final SliceMaker sliceMaker;
     private final LongAdder catchUps;
-    private final LongAdder waits;
 
     /** How far pieces have ever covered the partition of the table's edits. */
     private final AtomicLong editsReached = new AtomicLong();
@@ -124,9 +114,6 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
     private volatile LayerKeys layerKeys = new LayerKeys(List.of(), Set.of());
     private volatile List<Handoff> heardHandoffs = List.of();
 
-    /** Until when reads wait for the present gaps, or null if there are none. */
-    private volatile @Nullable Deadline filledBy;
-
     /**
      * @param reachedBefore by partition, progress that was reported before and must not be taken back
      * @param onSaved hears of each new manifest
@@ -147,16 +134,12 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
         this.parts = shared.parts();
         this.onAdvance = onAdvance;
         this.onSaved = onSaved;
-        this.fallbackBudget = workers.fallbackBudget;
         long saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
         this.state = new DerivationState(parts.node().nodeId(), reachedBefore, workers::runSoon);
         this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.catchUps = parts.node()
                 .metrics()
                 .counter("piece_catch_ups_total", "Times that a view or search index had to take rows from files");
-        this.waits = parts.node()
-                .metrics()
-                .counter("piece_read_waits_total", "Times that a read waited for a view or search index to catch up");
         this.manifests = new ManifestStore(id, reachedBefore.length, parts, workers, this::committedHere);
         PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
         HistoricalRows history = new HistoricalRows(kind, maker, parts);
@@ -197,6 +180,13 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
         this.marking = task("Marking a step of", workers.marking, this::mark).atMostEvery(stepMillis);
         this.following = task("Updating", workers.following, live);
         this.catchingUp = task("Backfilling", workers.backfilling, this::fillGaps);
+        this.readWaits = new ReadWaits(
+                state,
+                new ReadWaits.Steps(marks, live, following),
+                new ReadWaits.Gaps(filling, catchUp, catchingUp),
+                kind.limits().tailRows(),
+                workers.fallbackBudget,
+                parts.node().metrics());
         this.backfilling =
                 task("Making the history of", workers.waiting, new Backfill(this, maker, parts, sliceWorkers, runs));
         this.folding = task(
@@ -318,104 +308,30 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
     /** See {@link DerivedStages#fill}. */
     public double fill() {
         double fill = marks.fill();
-        return fill > 0 && following.error().isEmpty() ? fill : 0;
+        return filling.fill(fill > 0 && following.error().isEmpty() ? fill : 0);
     }
 
-    /**
-     * If the stage is some steps behind these ranges, or is filling a new gap in them, waits for it. Otherwise every read
-     * would do the same work for itself, with the CPU that the stage needs.
-     *
-     * @param isDivisible whether the read can use a piece that passes its cut
-     */
-    public void awaitSteps(PositionRanges tail, long[] cut, boolean isDivisible, Deadline deadline) {
-        try {
-            if (!state.isProven(tail, cut)) {
-                state.awaitProof(tail, deadline.atMostMillis(BRIEF_MILLIS));
-            }
-            if (isDivisible) {
-                if (!tail.isEmpty() && isLeftToSteps(cut)) {
-                    waits.increment();
-                    marks.awaitWhile(() -> isLeftToSteps(cut), deadline);
-                }
-            } else if (marks.size() > 1 && following.error().isEmpty() && !tail.liesWithin(state.reached())) {
-                waits.increment();
-                marks.awaitAllButNewest(deadline);
-            }
-            if (following.error().isEmpty()) {
-                state.awaitFirstMark(tail, deadline.atMostMillis(BRIEF_MILLIS));
-            }
-            if (filledBy == null && hasGapsWorthAwaiting()) {
-                noteGaps();
-            }
-            Deadline limit = filledBy;
-            if (limit != null && catchingUp.error().isEmpty()) {
-                state.awaitFilled(tail, catchUp::wantsNewRows, deadline.atMostMillis(limit.remainingMillis()));
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw TidewaterException.from(e);
-        }
-    }
-
-    /** One step serves all reads, so none does much of a step's work for itself. */
-    private boolean isLeftToSteps(long[] cut) {
-        long rows = live.rowsUpTo(cut);
-        long fewRows = kind.limits().tailRows() / (marks.size() > 1 ? FREE_TAIL_DIVISOR : 1);
-        return (rows > fewRows || marks.nanosFor(rows) > DEAR_NANOS)
-                && following.error().isEmpty();
-    }
-
-    /** Whether one read may scan these ranges at little cost. Those that span a change of leader count as large. */
-    public boolean isCheapToScan(PositionRanges ranges) {
-        long rows = 0;
-        for (int range = 0; range < ranges.size(); range++) {
-            rows += ranges.through(range) - ranges.after(range);
-        }
-        return rows <= kind.limits().tailRows() / FREE_TAIL_DIVISOR;
-    }
-
-    /** While the stage lacks many rows of these ranges, a read may take them from the hot tier only in a turn. */
-    public FallbackBudget.Turn takeTurn(PositionRanges tail, Deadline deadline) {
-        return fallbackBudget.take(() -> {
-            if (deadline.hasPassed()) {
-                throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while a view or index was far behind");
-            }
-            return isBehind() && lacksMany(tail);
-        });
-    }
-
-    private boolean isBehind() {
-        return marks.size() > 1 || !state.gaps().isEmpty();
-    }
-
-    private boolean lacksMany(PositionRanges tail) {
-        long[] reached = state.reached();
-        long rows = 0;
-        for (int range = 0; range < tail.size(); range++) {
-            long lacking = tail.through(range) - Math.max(tail.after(range), reached[tail.partition(range)]);
-            // A read never takes a range that is longer than this.
-            rows += lacking > kind.limits().tailRows() ? 0 : Math.max(0, lacking);
-        }
-        return rows > kind.limits().tailRows() / FREE_TAIL_DIVISOR;
+    public ReadWaits readWaits() {
+        return readWaits;
     }
 
     private void noteGaps() {
-        if (filledBy == null) {
-            filledBy = Deadline.afterMillis(FILL_MILLIS);
-        }
+        filling.begin();
         catchingUp.wake();
     }
 
     private long fillGaps() throws IOException {
-        long againMillis = catchUp.run();
-        if (!hasGapsWorthAwaiting()) {
-            filledBy = null;
+        long againMillis = Task.SLEEP;
+        filling.setWorking(true);
+        try {
+            againMillis = catchUp.run();
+        } finally {
+            filling.setWorking(againMillis == 0);
+        }
+        if (!catchUp.hasGapsWorthAwaiting()) {
+            filling.end();
         }
         return againMillis;
-    }
-
-    private boolean hasGapsWorthAwaiting() {
-        return !state.gaps().onlyPartitions(catchUp::wantsNewRows).isEmpty();
     }
 
     /** The handoffs that the nodes reported in this coordinator's last read. */
@@ -623,6 +539,7 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
 
     @Override
     public void fill(Piece piece) {
+        filling.notePiece();
         append(piece, true);
     }
 
@@ -638,10 +555,7 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
     @Override
     public void beforeReadingFiles() {
         catchUps.increment();
-        Deadline limit = filledBy;
-        if (limit != null) {
-            filledBy = limit.atMostMillis(BRIEF_MILLIS);
-        }
+        filling.noteFiles();
         LOG.info("{} takes from files the rows that have failed or left the hot tier: {}", name, state.gaps());
         reloadManifest();
     }

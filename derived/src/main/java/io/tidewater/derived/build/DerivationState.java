@@ -343,12 +343,16 @@ public final class DerivationState {
         return false;
     }
 
-    /** Returns when these ranges have no gap that is worth waiting for, or at the deadline. */
-    synchronized void awaitFilled(PositionRanges ranges, IntPredicate isWorthWaiting, Deadline deadline)
+    /** Returns true when these ranges have no gap that is worth waiting for, or false at the deadline. */
+    synchronized boolean awaitFilled(PositionRanges ranges, IntPredicate isWorthWaiting, Deadline deadline)
             throws InterruptedException {
-        while (!closed && !deadline.hasPassed() && UnsavedChain.overlap(gaps.onlyPartitions(isWorthWaiting), ranges)) {
+        while (!closed && UnsavedChain.overlap(gaps.onlyPartitions(isWorthWaiting), ranges)) {
+            if (deadline.hasPassed()) {
+                return false;
+            }
             TimeUnit.NANOSECONDS.timedWait(this, deadline.nanos() - System.nanoTime());
         }
+        return true;
     }
 
     /** Takes over the caller's reference. A piece that no longer fits is dropped, and its rows are read again. */

@@ -8,9 +8,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class StepPace {
     /** Heavy writers are refused from this much work on, which is 0.8 of the budget, and all from {@link #FULL_NANOS}. */
-    private static final long SHARED_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long SHARED_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
-    private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final double SHARED_FILL = 0.8;
 
     /** Steps of a few rows are dear for each, and say little of large ones. So the stage must also be this late. */

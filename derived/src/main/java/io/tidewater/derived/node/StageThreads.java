@@ -53,7 +53,7 @@ public final class StageThreads implements AutoCloseable {
         int quarter = node.cores() / 4;
         this.following = Threads.platform("stage-step", Math.max(4, node.cores() / 2));
         this.shortening = Threads.platform("stage-chain", Math.max(2, quarter));
-        this.backfilling = Threads.platform("stage-backfill", Math.max(2, quarter));
+        this.backfilling = Threads.platform("stage-gaps", Math.max(2, quarter));
         this.slicingCount = Math.max(1, quarter);
         this.slicing = Threads.platform("stage-backfill-slice", slicingCount);
         this.saving = Threads.platform("stage-save", Math.max(2, quarter));

@@ -116,9 +116,9 @@ final class PieceCursor implements AutoCloseable {
 
     /** Chooses the pieces and reads the first page. */
     synchronized ReadProtocol.Opened begin(long cursorId) {
-        stage.awaitSteps(share.tail(), ends, divisible, deadline.atMostMillis(plan.timeoutMillis() / 2));
+        stage.readWaits().awaitSteps(share.tail(), ends, divisible, deadline.atMostMillis(plan.timeoutMillis() / 2));
         ReadProtocol.Opened chosen;
-        try (FallbackBudget.Turn _ = stage.takeTurn(share.tail(), deadline)) {
+        try (FallbackBudget.Turn _ = stage.readWaits().takeTurn(share.tail(), deadline)) {
             chosen = choose();
         }
         return isStale ? chosen : new ReadProtocol.Opened(chosen.manifestVersion(), next(cursorId), chosen.loans());

@@ -120,7 +120,7 @@ public final class PieceReader {
         List<Handoff> handoffs = stage.heardHandoffs();
         PieceReadDispatcher.Tails tails = dispatcher.divide(tail, handoffs);
         PositionRanges orphans = tails.unassigned();
-        if (!stage.isCheapToScan(orphans)) {
+        if (!stage.readWaits().isCheapToScan(orphans)) {
             LateNodes lateNodes = parts.node().peers().fanout().lateNodes();
             successors.await(
                     () -> Successors.areMissing(

@@ -71,7 +71,7 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
                 new ReadParameters(selection.filters(), selection.rowFilters(), search == null ? "" : search.query());
         return new ReadRequest<>(this, open, shape, parameters, null, (cut, ranges, deadline) -> {
             Derivation stage = stages.apply(shape.stage());
-            if (stage != null && !stage.isCheapToScan(ranges)) {
+            if (stage != null && !stage.readWaits().isCheapToScan(ranges)) {
                 // By itself, the read asks the holders of handoffs, and waits for the successors of failed leaders.
                 throw new TidewaterException(ErrorCode.TOO_LARGE, "A batch's pieces have left too many rows");
             }

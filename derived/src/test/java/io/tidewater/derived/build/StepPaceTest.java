@@ -12,8 +12,8 @@ class StepPaceTest {
     @Test
     void heavyWritersAreRefusedFirstAndQuietOnesLast() {
         pace.noteStep(1_000, MILLISECONDS.toNanos(100));
-        assertThat(pace.fill(15_000, SECONDS.toNanos(2))).isZero();
-        assertThat(pace.fill(25_000, SECONDS.toNanos(2))).isStrictlyBetween(0.8, 0.9);
+        assertThat(pace.fill(10_000, SECONDS.toNanos(2))).isZero();
+        assertThat(pace.fill(20_000, SECONDS.toNanos(2))).isStrictlyBetween(0.8, 0.9);
         assertThat(pace.fill(60_000, SECONDS.toNanos(2))).isGreaterThan(1);
     }
 
@@ -21,8 +21,8 @@ class StepPaceTest {
     void aLargeWriteAfterATrickleRefusesNobody() {
         pace.noteStep(1, MILLISECONDS.toNanos(5));
         assertThat(pace.fill(1_000_000, MILLISECONDS.toNanos(200))).isZero();
-        pace.noteStep(300_000, MILLISECONDS.toNanos(600));
-        assertThat(pace.fill(700_000, SECONDS.toNanos(1))).isZero();
+        pace.noteStep(500_000, MILLISECONDS.toNanos(1_000));
+        assertThat(pace.fill(500_000, SECONDS.toNanos(1))).isZero();
     }
 
     @Test
