@@ -165,7 +165,7 @@ public final class QueryPart implements AutoCloseable {
                 engine,
                 readers,
                 mirrored,
-                new ShortReadRouter(coordinator, cuts, List.of(mirrored, batched)),
+                new ShortReadRouter(coordinator, cluster, cuts, List.of(mirrored, batched)),
                 batches,
                 List.of(
                         new BatchWorker<>(node, cluster, logs, scanSource),

@@ -98,7 +98,13 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
     }
 
     private final class Read implements LookupResult.Listener {
-        final CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
+        final CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>() {
+            @Override
+            public boolean cancel(boolean mayInterrupt) {
+                pass.serve();
+                return super.cancel(mayInterrupt);
+            }
+        };
 
         private final MirrorStatement.Bound bound;
         private final ReadQueue.Pass pass;
@@ -111,8 +117,13 @@ public final class MirroredReads implements ShortReadPath, AutoCloseable {
         }
 
         @Override
+        public boolean isWaiting() {
+            return !answer.isDone();
+        }
+
+        @Override
         public void accept(@Nullable LookupResult found) {
-            if (found == null) {
+            if (found == null || !isWaiting()) {
                 pass.leave();
                 answer.complete(Optional.empty());
                 return;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,6 +28,8 @@ class LateReadsTest {
 
     private static final int READS = 40;
 
+    private final CompletableFuture<Void> held = new CompletableFuture<>();
+    private volatile Predicate<String> isHeld = _ -> true;
     private volatile CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
 
     @Test
@@ -68,6 +71,41 @@ class LateReadsTest {
                                 .path("retry_after_ms")
                                 .asLong())
                         .isPositive();
+            } finally {
+                released.complete(null);
+            }
+        }
+    }
+
+    @Test
+    void whileTheMirrorsThreadIsStuckABatchAnswersOrTheReadEndsAtItsDeadline(@TempDir Path directory)
+            throws IOException {
+        try (InProcessCluster cluster = start(directory, new Holder())) {
+            InProcessCluster.eventually(() -> {
+                askMany(cluster, LOOKUP, 30_000);
+                return cluster.metric(0, "short_reads_total") >= READS;
+            });
+            isHeld = thread -> thread.startsWith("reads");
+            released = new CompletableFuture<>();
+            try {
+                cluster.sql(0, "INSERT INTO t VALUES (-1, 7)");
+                InProcessCluster.eventually(held::isDone);
+                for (int node = 0; node < 3; node++) {
+                    assertThat(cluster.post(node, "/v1/sql", Map.of("sql", LOOKUP, "params", List.of(-1)))
+                                    .ok()
+                                    .get("rows"))
+                            .hasToString("[[7]]");
+                }
+
+                isHeld = _ -> true;
+                for (int node = 0; node < 3; node++) {
+                    Map<String, ?> lookup = Map.of("sql", LOOKUP, "params", List.of(-1), "timeout_ms", 1_000);
+                    assertThat(cluster.post(node, "/v1/sql", lookup)
+                                    .json()
+                                    .at("/error/retry_after_ms")
+                                    .isNumber())
+                            .isTrue();
+                }
             } finally {
                 released.complete(null);
             }
@@ -139,7 +177,10 @@ class LateReadsTest {
             return new HotTier() {
                 @Override
                 public HotRows pin(long tableId, PositionRanges wanted) {
-                    released.join();
+                    if (isHeld.test(Thread.currentThread().getName()) && !released.isDone()) {
+                        held.complete(null);
+                        released.join();
+                    }
                     return real.pin(tableId, wanted);
                 }
 

@@ -26,5 +26,10 @@ public record LookupResult(Token cut, long since, List<KeyRows> rows) {
     /** Hears the rows, or null if the general path must read them. It runs on the mirrors' thread, and must be quick. */
     public interface Listener {
         void accept(@Nullable LookupResult found);
+
+        /** False once the read has been answered in another way. */
+        default boolean isWaiting() {
+            return true;
+        }
     }
 }

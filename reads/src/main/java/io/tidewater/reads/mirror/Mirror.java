@@ -83,7 +83,7 @@ final class Mirror implements MirrorMemory {
     private long beganNanos = System.nanoTime();
     private @Nullable Long round;
     private long halfNanos;
-    private long slowRoundNanos;
+
     private long refreshedNanos;
     private boolean inRound;
     /** From the start of a round to its end. Rows from files can open partitions at other times too. */
@@ -186,9 +186,9 @@ final class Mirror implements MirrorMemory {
         }
     }
 
-    /** About how long the slower of its last rounds took. */
-    long slowRoundNanos() {
-        return slowRoundNanos;
+    /** Whether it has no room for another read. */
+    boolean isCrowded() {
+        return failure == null && reads.isFull();
     }
 
     /** Whether its round is stuck because no other node answers this one. The general path then sends the client elsewhere. */
@@ -381,7 +381,7 @@ final class Mirror implements MirrorMemory {
         }
         inRound = false;
         isAsking = false;
-        slowRoundNanos = Math.max(System.nanoTime() - beganNanos, slowRoundNanos / 2);
+
         if (reads.needAnotherRound()) {
             wantRound();
         }

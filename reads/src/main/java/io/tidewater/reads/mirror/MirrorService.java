@@ -44,7 +44,7 @@ public final class MirrorService implements AutoCloseable {
     private ClusterState placedIn = ClusterState.UNKNOWN;
     private boolean reporting;
 
-    /** @param isGeneralPathSlow while it is, no read leaves a mirror that is late or being made */
+    /** @param isGeneralPathSlow while it is, no read leaves a mirror that is being made */
     public MirrorService(MirrorDependencies sources, BooleanSupplier isGeneralPathSlow) {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
@@ -67,7 +67,10 @@ public final class MirrorService implements AutoCloseable {
         long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         long halfNanos = System.nanoTime() + timeoutNanos / 2;
         LookupResult.Listener first = found -> {
-            if (found != null || System.nanoTime() - halfNanos < 0 || forwarder.mayFallBack()) {
+            if (found != null
+                    || !listener.isWaiting()
+                    || System.nanoTime() - halfNanos < 0
+                    || forwarder.mayFallBack()) {
                 listener.accept(found);
             } else {
                 waitOn(wanted, halfNanos + timeoutNanos * 3 / 8, listener, whenLate);
@@ -196,10 +199,10 @@ public final class MirrorService implements AutoCloseable {
             return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, restMillis, prospect));
         }
         CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
-        long untilNanos = System.nanoTime() + ReadForwarder.holdNanos(mirror.slowRoundNanos());
+        long untilNanos = System.nanoTime() + ReadForwarder.HOLD_NANOS;
         LookupResult.Listener listener = found -> {
             long now = System.nanoTime();
-            boolean isLate = found == null && now - untilNanos >= 0 && !mirror.isCutOff(now);
+            boolean isLate = found == null && (now - untilNanos >= 0 || mirror.isCrowded()) && !mirror.isCutOff(now);
             reply.complete(new MirrorProtocol.Reply(found, 0, isLate ? Prospect.LATE : Prospect.NONE));
         };
         mirror.find(new WaitingReads.Read(wanted, listener, untilNanos));

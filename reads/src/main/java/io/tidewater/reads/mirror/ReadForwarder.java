@@ -25,9 +25,13 @@ import org.jspecify.annotations.Nullable;
  * owns it.
  */
 final class ReadForwarder {
-    private static final long LEAST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MOST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final long FIND_MILLIS = TimeUnit.NANOSECONDS.toMillis(MOST_HOLD_NANOS) + 1_500;
+    /**
+     * An owner says after this long that its round is late. A read needs the rest of one round and all of the next, and starts afresh
+     * when it is sent again, so this is long.
+     */
+    static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final long FIND_MILLIS = TimeUnit.NANOSECONDS.toMillis(HOLD_NANOS) + 5_000;
 
     /** Owners are probed after half of this, and left if that has no answer in the other half. */
     private static final long SILENT_MILLIS = 2_500;
@@ -107,21 +111,13 @@ final class ReadForwarder {
         this.self = sources.node().nodeId();
     }
 
-    /**
-     * After how long an owner says that its round is late. A read needs the rest of one round and all of the next, and starts afresh
-     * when it is sent again. So a limit below two rounds would let none be answered.
-     */
-    static long holdNanos(long roundNanos) {
-        return Math.clamp(4 * roundNanos, LEAST_HOLD_NANOS, MOST_HOLD_NANOS);
-    }
-
     void run(Shard shard, WaitingReads.Read read) {
         dispatch(shard, read, false);
     }
 
     /** Whether one more read may leave a mirror that is late or being made. */
     boolean mayFallBack() {
-        return !isGeneralPathSlow.getAsBoolean() && fallbackLimiter.tryPass(System.nanoTime());
+        return fallbackLimiter.tryPass(System.nanoTime());
     }
 
     private void dispatch(Shard shard, WaitingReads.Read read, boolean isProbe) {
@@ -140,7 +136,7 @@ final class ReadForwarder {
         long now = System.nanoTime();
         return prospect == Prospect.NONE
                 || now - read.untilNanos() >= 0
-                || (prospect == Prospect.BUILDING && mayFallBack());
+                || (prospect == Prospect.BUILDING && !isGeneralPathSlow.getAsBoolean() && mayFallBack());
     }
 
     private void park(Shard shard, WaitingReads.Read read) {

@@ -17,7 +17,11 @@ final class WaitingReads {
 
     /** False if too many are waiting. */
     boolean add(Read read) {
-        return next.size() < MAX_WAITING && next.add(read);
+        return !isFull() && next.add(read);
+    }
+
+    boolean isFull() {
+        return next.size() >= MAX_WAITING;
     }
 
     boolean needAnotherRound() {

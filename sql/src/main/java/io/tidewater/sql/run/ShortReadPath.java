@@ -16,7 +16,7 @@ public interface ShortReadPath {
         /**
          * Reads at a cut with all that was replicated before this call. It gives null, or throws, if these values do not suit the path,
          * and throws OVERLOADED if its queue refuses the read.
-         * The result is empty if the path declines the statement after all.
+         * The result is empty if the path declines the statement after all. It is cancelled if another path has answered first.
          *
          * @param caller equal for the reads of one client, so that a queue can be fair to each
          */

@@ -13,6 +13,7 @@ import io.tidewater.scan.ReadAdmission;
 import io.tidewater.scan.ReadQueue;
 import io.tidewater.scan.batch.BatchScheduler;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
@@ -55,17 +56,21 @@ public final class ShortReadRouter implements ShortReads {
 
     record Route(ShortReadPath.Prepared statement, ShortReadPath.Counters counters) {}
 
+    private record Wait(CachedPlan plan, Literals statement, CompletableFuture<?> running) {}
+
     private final PlanCache plans;
     private final QueryLog log;
     private final TokenChecks tokenChecks;
     private final Supplier<Cuts> cuts;
     private final ReadAdmission admission;
+    private final OverdueReads overdue;
     private final LongAdder open = new LongAdder();
     private final List<ShortReadPath> paths;
     private volatile Deadline crowded = Deadline.afterMillis(0);
 
     /** @param paths the cheapest first */
-    public ShortReadRouter(Coordinator coordinator, Supplier<Cuts> cuts, List<ShortReadPath> paths) {
+    public ShortReadRouter(Coordinator coordinator, Cluster cluster, Supplier<Cuts> cuts, List<ShortReadPath> paths) {
+        this.overdue = new OverdueReads(() -> cluster.state().members().size());
         this.admission = coordinator.readAdmission();
         this.plans = coordinator.planCache();
         this.log = coordinator.log();
@@ -81,7 +86,7 @@ public final class ShortReadRouter implements ShortReads {
 
     @Override
     public CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access) {
-        return request.sql().length() > PlanCache.MAX_SQL_CHARS ? DECLINED : new Attempt(request, access).start();
+        return request.sql().length() > PlanCache.MAX_SQL_CHARS ? DECLINED : new Attempt(request, access).answer();
     }
 
     @Override
@@ -115,6 +120,9 @@ public final class ShortReadRouter implements ShortReads {
 
         private boolean isLate;
 
+        /** The route that it waits for, if there is a later one. */
+        private volatile @Nullable Wait waiting;
+
         Attempt(QueryRequest request, Access access) {
             this.offeredMillis = request.timeoutMillis();
             this.request = request;
@@ -122,8 +130,16 @@ public final class ShortReadRouter implements ShortReads {
             this.written = new Literals(request.sql(), request.params());
         }
 
+        CompletableFuture<Optional<QueryPage>> answer() {
+            CompletableFuture<Optional<QueryPage>> answer = start();
+            if (!answer.isDone()) {
+                overdue.watch(answer, beganNanos, request.timeoutMillis(), () -> alsoOffer(answer));
+            }
+            return answer;
+        }
+
         /** Statements that no path can take are planned too, so that they can share a plan when they run by themselves. */
-        CompletableFuture<Optional<QueryPage>> start() {
+        private CompletableFuture<Optional<QueryPage>> start() {
             CachedPlan plan = plans.find(written.sql());
             if (plan != null) {
                 return run(plan, written);
@@ -180,13 +196,12 @@ public final class ShortReadRouter implements ShortReads {
                 CompletableFuture<Optional<Answer>> running = begin(route, plan, statement.params());
                 if (running != null) {
                     open.increment();
+                    waiting = routes.hasNext() ? new Wait(plan, statement, running) : null;
                     return running.whenComplete((answer, failure) ->
                                     noteEnd(plan, route, answer != null && answer.isPresent(), failure))
                             .thenCompose(answer -> {
-                                if (answer.isPresent()
-                                        && mayHaveTokens(
-                                                cutOf(answer.get(), plan.table), ofLogs(request.after(), plan.table))) {
-                                    return finish(route, plan.table, answer.get());
+                                if (hasTokens(answer, plan.table)) {
+                                    return finish(route, plan.table, answer.orElseThrow());
                                 }
                                 if (offeredMillis - leftMillis() >= offeredMillis / 4 && admission.isOverloaded()) {
                                     throw tooBusy(route.counters());
@@ -198,6 +213,31 @@ public final class ShortReadRouter implements ShortReads {
                 }
             }
             return null;
+        }
+
+        /** To the last route, while it still waits for an earlier one. If that declines it, it only goes on waiting. */
+        private CompletableFuture<Void> alsoOffer(CompletableFuture<Optional<QueryPage>> result) {
+            Wait first = waiting;
+            if (first == null || first.running().isDone()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            CachedPlan plan = first.plan();
+            Route route = routesOf(plan, first.statement().sql()).getLast();
+            return Objects.requireNonNullElse(
+                            begin(route, plan, first.statement().params()),
+                            CompletableFuture.completedFuture(Optional.<Answer>empty()))
+                    .thenCompose(answer -> !result.isDone() && hasTokens(answer, plan.table)
+                            ? finish(route, plan.table, answer.orElseThrow())
+                            : DECLINED)
+                    .thenAccept(page -> {
+                        if (page.isPresent() && result.complete(page)) {
+                            first.running().cancel(false);
+                        }
+                    });
+        }
+
+        private boolean hasTokens(Optional<Answer> answer, TableDefinition table) {
+            return answer.isPresent() && mayHaveTokens(cutOf(answer.get(), table), ofLogs(request.after(), table));
         }
 
         /**
