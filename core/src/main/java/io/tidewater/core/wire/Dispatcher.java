@@ -36,6 +36,9 @@ public final class Dispatcher<C> {
     /** A connection with this many unanswered requests is not read until some are answered. */
     private static final int MAX_OPEN_REQUESTS = 1 << 16;
 
+    /** Less time in a socket is not counted, so that a busy connection seldom has to ask the kernel. */
+    private static final long LEAST_HELD_MILLIS = 100;
+
     /** Runs on the connection's event loop, in the order of arrival, and must not block. */
     public interface Handler<Q, R, C> {
         CompletableFuture<R> handle(Q request, C caller);
@@ -46,14 +49,24 @@ public final class Dispatcher<C> {
         CompletableFuture<R> handle(Q request, C caller, CompletableFuture<Void> abandoned);
     }
 
+    /** Gives a request with the time that it has left after lying so long in its socket, or throws to refuse it. */
+    public interface Aging<Q> {
+        Q after(Q request, long heldMillis);
+    }
+
     private record Route<Q, R, C>(
             Method<Q, R> method,
             LongHandler<Q, R, C> handler,
             boolean lasts,
             Function<R, @Nullable CompletableFuture<?>> heldUntil,
-            IntConsumer sizeCheck) {
+            IntConsumer sizeCheck,
+            @Nullable Aging<Q> aging) {
         Route<Q, R, C> checkedBy(IntConsumer check) {
-            return new Route<>(method, handler, lasts, heldUntil, check);
+            return new Route<>(method, handler, lasts, heldUntil, check, aging);
+        }
+
+        Route<Q, R, C> agedBy(Aging<Q> given) {
+            return new Route<>(method, handler, lasts, heldUntil, sizeCheck, given);
         }
     }
 
@@ -89,7 +102,8 @@ public final class Dispatcher<C> {
     }
 
     public <Q, R> void serve(Method<Q, R> method, Handler<Q, R, C> handler) {
-        add(new Route<>(method, (request, caller, _) -> handler.handle(request, caller), false, _ -> null, _ -> {}));
+        add(new Route<>(
+                method, (request, caller, _) -> handler.handle(request, caller), false, _ -> null, _ -> {}, null));
     }
 
     public <Q, R> void serveLong(Method<Q, R> method, LongHandler<Q, R, C> handler) {
@@ -102,12 +116,18 @@ public final class Dispatcher<C> {
      */
     public <Q, R> void serveLong(
             Method<Q, R> method, LongHandler<Q, R, C> handler, Function<R, @Nullable CompletableFuture<?>> heldUntil) {
-        add(new Route<>(method, handler, true, heldUntil, _ -> {}));
+        add(new Route<>(method, handler, true, heldUntil, _ -> {}, null));
     }
 
     /** From now on {@code check} sees the size of each of the method's requests before it is decoded, and throws to refuse it. */
     public void checkSizes(Method<?, ?> method, IntConsumer check) {
         routes.compute(method.id(), (_, route) -> Objects.requireNonNull(route).checkedBy(check));
+    }
+
+    /** From now on the method's requests pass through this if they have lain in their socket, as far as the kernel tells. */
+    @SuppressWarnings("unchecked")
+    public <Q> void countTimeInSocket(Method<Q, ?> method, Aging<Q> aging) {
+        routes.compute(method.id(), (_, route) -> ((Route<Q, ?, C>) Objects.requireNonNull(route)).agedBy(aging));
     }
 
     private void add(Route<?, ?, C> route) {
@@ -169,6 +189,9 @@ public final class Dispatcher<C> {
         private @Nullable Hello node;
         private @Nullable DirectWrites direct;
         private int openRequests;
+        /** When the socket was last found to hold nothing old. */
+        private long promptNanos = System.nanoTime();
+
         private final IdentityHashMap<CompletableFuture<Void>, Boolean> longRequests = new IdentityHashMap<>(1);
 
         Requests(ReadKeepAlive keepAlive, FrameReader decoder, ClientBuffers buffers) {
@@ -289,7 +312,8 @@ public final class Dispatcher<C> {
                 int call) {
             Method<Q, R> method = route.method();
             CompletableFuture<Void> abandoned = new CompletableFuture<>();
-            CompletableFuture<R> answer = route.handler().handle(decode(method, payload), from, abandoned);
+            CompletableFuture<R> answer =
+                    route.handler().handle(aged(context, route, decode(method, payload)), from, abandoned);
             if (!wantsAnswer) {
                 Network.delayAcknowledgments(context.channel());
                 return;
@@ -317,6 +341,19 @@ public final class Dispatcher<C> {
                     context.executor().execute(finish);
                 }
             });
+        }
+
+        private <Q> Q aged(ChannelHandlerContext context, Route<Q, ?, C> route, Q request) {
+            long nowNanos = route.aging() == null ? 0 : System.nanoTime();
+            if (route.aging() == null || nowNanos - promptNanos < LEAST_HELD_MILLIS * 1_000_000) {
+                return request;
+            }
+            long heldMillis = Network.millisSinceLastBytes(context.channel());
+            if (heldMillis >= LEAST_HELD_MILLIS) {
+                return route.aging().after(request, heldMillis);
+            }
+            promptNanos = nowNanos;
+            return request;
         }
 
         private <R> void reply(

@@ -22,9 +22,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -84,6 +87,38 @@ class ConnectionTest {
 
         assertThat(answers.stream().map(answer -> answer.join().value())).containsExactlyElementsOf(sent);
         assertThat(heard).isEqualTo(sent);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void requestsThatLayInTheSocketOfABusyNodeAreAged() throws InterruptedException {
+        Dispatcher<String> dispatcher = new Dispatcher<>(_ -> "caller");
+        dispatcher.serve(ECHO, (text, _) -> CompletableFuture.completedFuture(text));
+        dispatcher.countTimeInSocket(ECHO, (_, heldMillis) -> new Text("aged"));
+        try (Network busy = new Network("busy", 1)) {
+            InetSocketAddress at = (InetSocketAddress)
+                    busy.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), dispatcher::attach)
+                            .localAddress();
+            Connection connection = new Connection(network, at, Hello.ofClient("key"));
+            connection.call(ECHO, new Text("first"), 60_000).join();
+            CompletableFuture<Boolean> paused = new CompletableFuture<>();
+            CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+            busy.loops().execute(() -> {
+                paused.complete(true);
+                resumed.join();
+            });
+            paused.join();
+            var answers =
+                    List.of(connection.call(ECHO, new Text("a"), 60_000), connection.call(ECHO, new Text("b"), 60_000));
+            network.loops()
+                    .forEach(loop ->
+                            loop.schedule(() -> {}, 1, TimeUnit.MILLISECONDS).syncUninterruptibly());
+            // They have left, and only the kernel's clock can age them.
+            Thread.sleep(1_000);
+            resumed.complete(true);
+
+            assertThat(answers).map(answer -> answer.join().value()).containsExactly("aged", "aged");
+        }
     }
 
     /** Answers go straight to the socket until it is full, then through the pipeline, and then straight again. */

@@ -87,9 +87,7 @@ public final class SqlEndpoint {
                 arguments.flag("without_erased"),
                 arguments.flag("without_expired"),
                 sequenceOf(arguments)));
-        if (exchange.heldMillis() >= 2 * LateWrites.longestWaitMillis(request.timeoutMillis())) {
-            throw HttpRoutes.crowded();
-        }
+        LateWrites.requireTimeForStatement(exchange.heldMillis(), request.timeoutMillis());
         long beganNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(exchange.heldMillis());
         String ticket = exchange.header(StatementTickets.HEADER);
         return ticket == null

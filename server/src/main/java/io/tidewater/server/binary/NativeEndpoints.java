@@ -27,6 +27,7 @@ import io.tidewater.server.service.KafkaTokens;
 import io.tidewater.server.service.OpenCalls;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.LateWrites;
 import io.tidewater.spi.node.HeapBudget;
 import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.MemoryShare;
@@ -37,6 +38,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Answers {@link ClientProtocol}. Handlers run on network threads, so anything that blocks goes to a worker. */
 public final class NativeEndpoints {
@@ -93,6 +95,11 @@ public final class NativeEndpoints {
                                         // The definition's own list may be packed, which no client reads.
                                         List.copyOf(table.definition().schemas())))));
         servePages(ClientProtocol.QUERY, this::query);
+        // Not so for writes, whose producers wait on and would only send them again.
+        dispatcher.countTimeInSocket(ClientProtocol.QUERY, (request, heldMillis) -> {
+            LateWrites.requireTimeForStatement(heldMillis, request.timeoutMillis());
+            return request.begunAt(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(heldMillis));
+        });
         serve(ClientProtocol.RETIRED_QUERY, (_, _) -> {
             throw clientTooOld();
         });

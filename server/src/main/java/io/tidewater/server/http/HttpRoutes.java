@@ -14,6 +14,7 @@ import io.tidewater.core.wire.ConnectionLimiter;
 import io.tidewater.core.wire.Network;
 import io.tidewater.server.auth.Authenticator;
 import io.tidewater.server.service.OpenCalls;
+import io.tidewater.spi.log.LateWrites;
 import io.tidewater.spi.node.MemoryPool;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +113,7 @@ public final class HttpRoutes {
             if (!CONGESTION
                     .get()
                     .admit(exchange.channel().eventLoop(), exchange.access().caller(), System.nanoTime())) {
-                finish(exchange, failing(crowded()), done);
+                finish(exchange, failing(LateWrites.statementRefusal().toException()), done);
             } else if (exchange.hasSmallBody()) {
                 begin(handler, exchange, done);
             } else {
@@ -217,13 +217,6 @@ public final class HttpRoutes {
         } catch (IOException | RuntimeException | StackOverflowError e) {
             finish(exchange, failing(e), done);
         }
-    }
-
-    public static TidewaterException crowded() {
-        return Problem.of(ErrorCode.OVERLOADED, "Statements arrive faster than this node can read them")
-                .withOutcome(Outcome.NOT_WRITTEN)
-                .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(1_000, 5_000))
-                .toException();
     }
 
     private static Reply failing(Throwable failure) {
