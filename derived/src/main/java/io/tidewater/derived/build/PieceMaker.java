@@ -15,6 +15,7 @@ import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.SlabAllocator;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
@@ -68,8 +69,12 @@ public final class PieceMaker {
             // Read after the pin, a leader's schema covers all its rows.
             TableDefinition table = table();
             List<Column> columns = kind.inputColumns(table);
-            HotStep step =
-                    HotStep.first(hot, columns, MAX_GROWTH * kind.limits().liveStepBytes());
+            HotStep step = HotStep.first(
+                    hot,
+                    columns,
+                    MAX_GROWTH * kind.limits().liveStepBytes(),
+                    kind.liveStepRows(
+                            hot.batches().stream().mapToLong(HotBatch::rowCount).sum()));
             Input rows = step.batches().isEmpty() ? null : new Input.TableRows(columns, step.batches(), List.of());
             return step.ranges().isEmpty() ? null : build(rows, step.ranges(), Floors.NO_TIME, table, false);
         } catch (TidewaterException e) {

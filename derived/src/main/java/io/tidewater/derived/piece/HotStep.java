@@ -19,8 +19,13 @@ public record HotStep(List<HotBatch> batches, PositionRanges ranges, long sizeBy
 
     /** It has at least one row, if there is one. */
     public static HotStep first(HotRows rows, List<Column> columns, long maxBytes) {
-        Iterator<HotRowChunker.Step> steps = HotRowChunker.cut(rows.batches(), columns, EXTRA_ROW_BYTES, maxBytes)
-                .iterator();
+        return first(rows, columns, maxBytes, Long.MAX_VALUE);
+    }
+
+    public static HotStep first(HotRows rows, List<Column> columns, long maxBytes, long maxRows) {
+        long rowBytes = Math.max(EXTRA_ROW_BYTES, Math.ceilDiv(maxBytes, maxRows));
+        Iterator<HotRowChunker.Step> steps =
+                HotRowChunker.cut(rows.batches(), columns, rowBytes, maxBytes).iterator();
         if (!steps.hasNext()) {
             return new HotStep(List.of(), rows.covered(), 0);
         }

@@ -62,6 +62,11 @@ public interface PieceKind {
 
     Limits limits();
 
+    /** The most rows that a step should take now, when so many wait for it. */
+    default long liveStepRows(long waitingRows) {
+        return Long.MAX_VALUE;
+    }
+
     /** What {@link #build} reads of the table. */
     List<Column> inputColumns(TableDefinition table);
 

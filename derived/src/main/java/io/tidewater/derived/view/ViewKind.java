@@ -48,6 +48,10 @@ public final class ViewKind implements PieceKind {
     private static final Limits LIMITS = new Limits(16 << 20, 16_000_000, 512 << 20, 1_000_000, 400);
     private static final long MAX_PART_BYTES = 16 << 20;
     private static final int PART_ROW_BYTES = 32;
+
+    /** So many reads together may take what one step does without a reservation. */
+    private static final int READS_AT_ONCE = 64;
+
     private static final long SLICE_ROWS = 100_000;
     /** A read of all groups for a short time reads this much. journal/layers.md has the figures. */
     private static final long PAST_WINDOW_MICROS = TimeUnit.HOURS.toMicros(6);
@@ -217,7 +221,11 @@ public final class ViewKind implements PieceKind {
     private void group(List<ColumnBatch> rows, Deadline deadline, Consumer<ColumnBatch> result) {
         ViewPlan plan = layout().stored();
         long rowCount = rows.stream().mapToLong(ColumnBatch::rowCount).sum();
-        if (rollUp(buildRollup(), rowCount, (rollup, bytes) -> rollup.run(plan.tableColumns(), rows, bytes, result))) {
+        if (rollUp(
+                buildRollup(),
+                rowCount,
+                PieceKind.unreservedBytes(memory) / READS_AT_ONCE,
+                (rollup, bytes) -> rollup.run(plan.tableColumns(), rows, bytes, result))) {
             return;
         }
         Input input = new Input.Batches(Results.columnsOf(plan.tableColumns()), rows);
@@ -289,15 +297,47 @@ public final class ViewKind implements PieceKind {
 
     private boolean rollUp(@Nullable SortedRollup simple, List<HotBatch> rows, Consumer<ColumnBatch> result) {
         long rowCount = rows.stream().mapToLong(HotBatch::rowCount).sum();
-        return rollUp(simple, rowCount, (rollup, bytes) -> rollup.run(rows, bytes, result));
+        return rollUp(
+                simple,
+                rowCount,
+                PieceKind.unreservedBytes(memory),
+                (rollup, bytes) -> rollup.run(rows, bytes, result));
     }
 
-    /** False leaves the rows to DuckDB, which spills. So a view never waits for the heap, however large it is. */
-    private boolean rollUp(@Nullable SortedRollup rollup, long rowCount, BiPredicate<SortedRollup, Long> run) {
+    /** While seals fill the pool, as many as need no reservation. Through DuckDB, steps would be far slower just when the node is full. */
+    @Override
+    public long liveStepRows(long waitingRows) {
+        SortedRollup rollup = waitingRows == 0 ? null : buildRollup();
+        if (rollup == null || rollup.sizeBytes(waitingRows, waitingRows) <= PieceKind.unreservedBytes(memory)) {
+            return Long.MAX_VALUE;
+        }
+        try (MemoryPool.Reservation room =
+                memory.ifFree(Math.min(rollup.sizeBytes(waitingRows, waitingRows), memory.stepBytes()))) {
+            if (room != null) {
+                return Long.MAX_VALUE;
+            }
+        }
+        long rows = waitingRows;
+        while (rows > 1 && rollup.sizeBytes(rows, rows) > PieceKind.unreservedBytes(memory)) {
+            rows -= Math.ceilDiv(rows, 4);
+        }
+        return rows;
+    }
+
+    /**
+     * False leaves the rows to DuckDB, which spills. So a view never waits for the heap, however large it is.
+     *
+     * @param freeBytes what it may take without a reservation
+     */
+    private boolean rollUp(
+            @Nullable SortedRollup rollup, long rowCount, long freeBytes, BiPredicate<SortedRollup, Long> run) {
         if (rollup == null) {
             return false;
         }
         long bytes = Math.min(rollup.sizeBytes(rowCount, rowCount), memory.stepBytes());
+        if (bytes <= freeBytes) {
+            return run.test(rollup, bytes);
+        }
         try (MemoryPool.Reservation room = memory.ifFree(bytes)) {
             return room != null && run.test(rollup, bytes);
         }

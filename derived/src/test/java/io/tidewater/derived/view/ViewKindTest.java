@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -187,6 +188,28 @@ class ViewKindTest {
                 }))
                 .isLessThan(4 * pieceBytes);
         assertThat(memory.reservedBytes()).isZero();
+    }
+
+    @Test
+    void aStepNeedsNoDuckDbWhileSealsFillThePool() throws IOException {
+        memory = MemoryPool.ofNode(384 << 20);
+        define("ts", 0, "SELECT date_trunc('minute', ts), big, count(*), sum(g) FROM t GROUP BY 1, 2");
+        assertThat(kind.liveStepRows(100_000)).isGreaterThanOrEqualTo(100_000);
+        MemoryPool.Reservation seals = memory.forSeal(3 * memory.stepBytes());
+        int rowCount = Math.clamp(kind.liveStepRows(100_000), 0, 100_000);
+        BatchBuilder rows = new BatchBuilder(List.of(COLUMNS.get(0), COLUMNS.get(4)));
+        for (long meter = 0; meter < rowCount; meter++) {
+            rows.addRow(Instant.EPOCH, meter);
+        }
+        DoubleSupplier statements =
+                node.context().metrics().all().get("engine_statements_total").value();
+        double before = statements.getAsDouble();
+
+        try (seals;
+                Piece piece = build(List.of(new HotBatch(0, 1, rows.build(), 0, rowCount)))) {
+            assertThat(piece.rowCount()).isEqualTo(rowCount).isGreaterThan(1_000);
+        }
+        assertThat(statements.getAsDouble()).isEqualTo(before);
     }
 
     @Test
