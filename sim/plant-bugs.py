@@ -16,7 +16,7 @@ from pathlib import Path
 LOG_BUGS = {
     "commit-without-quorum": ("Leadership", "byQuorum(syncedHere, PartitionStream::synced)", "syncedHere"),
     "acknowledge-before-fsync": ("FollowerSession", "unsynced.getFirst().walEnd() <= context.wal().synced()", "true"),
-    "leader-counts-unsynced": ("Leadership", "replica.syncedNumber()", "replica.lastNumber()"),
+    "leader-counts-unsynced": ("Leadership", "= replica.syncedNumber()", "= replica.lastNumber()"),
     "restarted-replica-counts": ("LocalPartition", "counts, leases)", "true, leases)"),
     "counts-before-catching-up": ("FollowerSession", "number >= partition.catchUpTarget", "true"),
     "restart-forgets-fence": ("LocalPartitions", "table.assignments.get(number).epoch(), inherited", "0, inherited"),
@@ -83,7 +83,9 @@ MOVE_BUGS = {
         "grants.add(new Grant(leader.runId(),",
         "if (leader.runId() != byRunId) grants.add(new Grant(leader.runId(),",
     ),
-    "loan-outlives-a-fence": ("LocalPartition", "borrowed.epoch < epoch", "false"),
+    "young-end-is-unrivalled": ("InterimLease", "+ LogTiming.VOUCHED_AGE_MILLIS", ""),
+    "unserved-epoch-is-unrivalled": ("Recovery", "&& partition.followedVouchingLeader()", ""),
+    "loan-outlives-a-fence": ("LocalPartition", "interim.epoch < epoch", "false"),
     "loan-renewed-by-new-replicas": ("Leadership", "grants[(grants.length - 1) / 2]", "leaseUntilMillis()"),
 }
 CONTROLLER_BUGS = {

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
  * <p>Such an answer also shows that the follower was not fenced when the call came. With a majority's, no later epoch had served
  * by then, so positions need no lease. Once a round trip outlasts the lease, that is the only proof there is.
  *
- * <p>In a planned move positions come from the former leader until it is fenced, and then from the next under a {@link BorrowedLease}.
+ * <p>In a planned move positions come from the former leader until it is fenced, and then from the next under a {@link InterimLease}.
  */
 final class LeaderPositionProver {
     private static final int MAX_WAITING = 10_000;
@@ -178,8 +178,8 @@ final class LeaderPositionProver {
     }
 
     private static boolean isArriving(LocalPartition partition, long nowMillis) {
-        return partition.borrowed != null
-                && partition.borrowed.isAwaitedAt(nowMillis)
+        return partition.interim != null
+                && partition.interim.isAwaitedAt(nowMillis)
                 && (partition.leadership == null || !partition.leadership.givesPosition());
     }
 
@@ -224,7 +224,7 @@ final class LeaderPositionProver {
         for (LocalPartition partition : held(tableId)) {
             Leadership leadership = partition.leadership;
             if ((leadership != null && leadership.givesPosition() && isProved.test(leadership))
-                    || (partition.borrowed != null && partition.borrowed.holdsAt(now))) {
+                    || (partition.interim != null && partition.interim.holdsAt(now))) {
                 positions[partition.id().partition()] = partition.replica.committedPosition();
             }
         }

@@ -139,7 +139,7 @@ final class Leadership {
 
     /** What followers may be told of the predecessor, or {@link LocalPartition#UNKNOWN_HOLDER}. */
     long stoppedRunId() {
-        return context.world().featureLevel() >= BorrowedLease.LEVEL
+        return context.world().featureLevel() >= InterimLease.LEVEL
                 ? partition.stoppedFor(epoch)
                 : LocalPartition.UNKNOWN_HOLDER;
     }
@@ -325,7 +325,7 @@ final class Leadership {
             streams.forEach(PartitionStream::wake);
             publishLease();
             replica.setLed(lease);
-            partition.stopBorrowing();
+            partition.endInterim();
             leaders.noteHandoverStep();
             leaders.progressed(partition.table);
         }
@@ -375,9 +375,9 @@ final class Leadership {
 
     void publishLease() {
         lease.holdUntil(givesPosition() ? leaseUntilMillis() : Long.MIN_VALUE);
-        BorrowedLease borrowed = partition.borrowed;
-        if (phase == Phase.STARTING && borrowed != null && borrowed.epoch == epoch) {
-            borrowed.publish(borrowedUntilMillis(borrowed), context.now());
+        InterimLease interim = partition.interim;
+        if (phase == Phase.STARTING && interim != null && interim.epoch == epoch) {
+            interim.publish(interimUntilMillis(interim), context.now());
         }
     }
 
@@ -385,9 +385,13 @@ final class Leadership {
      * A later recovery asks the former replicas, or the new ones once their activation may have been heard. The former ones stand by
      * the loan, and by this epoch's own lease if no epoch has started in between.
      */
-    private long borrowedUntilMillis(BorrowedLease borrowed) {
-        long untilMillis = borrowed.lentUntilMillis();
-        if (context.now() >= notBeforeMillis && borrowed.endsAt(new LogMark(startRecord - 1, recovered))) {
+    private long interimUntilMillis(InterimLease interim) {
+        if (!interim.isLent()) {
+            boolean isCommitted = byQuorum(replica.syncedNumber(), PartitionStream::synced) >= startRecord;
+            return isCommitted && interim.isUnrivalledAt(context.now()) ? leaseUntilMillis() : Long.MIN_VALUE;
+        }
+        long untilMillis = interim.lentUntilMillis();
+        if (context.now() >= notBeforeMillis && interim.endsAt(new LogMark(startRecord - 1, recovered))) {
             long[] grants =
                     formerReplicas.stream().mapToLong(this::leaseFrom).sorted().toArray();
             untilMillis = Math.max(untilMillis, grants[(grants.length - 1) / 2]);
@@ -412,7 +416,7 @@ final class Leadership {
         return givesPosition()
                         && !hasUnreplicated()
                         && untilMillis > now
-                        && context.world().featureLevel() >= BorrowedLease.LEVEL
+                        && context.world().featureLevel() >= InterimLease.LEVEL
                 ? new LocalPartition.Loan(nextEpoch, replica.last(), untilMillis)
                 : null;
     }

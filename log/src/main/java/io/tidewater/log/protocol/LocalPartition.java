@@ -43,9 +43,9 @@ final class LocalPartition {
     @Nullable
     Leadership leadership;
 
-    /** From the start of a planned move to this node until it serves. */
+    /** From the start of this node's recovery until it serves. */
     @Nullable
-    BorrowedLease borrowed;
+    InterimLease interim;
 
     private @Nullable Loan loan;
 
@@ -119,7 +119,7 @@ final class LocalPartition {
 
     /** Gives up the log for another, after which it has to catch up again. */
     void discard() {
-        stopBorrowing();
+        endInterim();
         counts = false;
         // A log that is not whole has acknowledged only what was committed without it.
         gaveUpLog |= replica.isWhole();
@@ -161,6 +161,14 @@ final class LocalPartition {
                 && Position.epoch(replica.last().position()) == epoch;
     }
 
+    /** Whether its log ends in an epoch that has served, and whose leader had to reckon with vouching. */
+    boolean followedVouchingLeader() {
+        return lastWritten != null
+                && lastWritten.epoch() == servingEpoch
+                && lastWritten.replicas().size() == VOUCHING_REPLICAS
+                && Position.epoch(replica.last().position()) == servingEpoch;
+    }
+
     void vouch(long number) {
         vouchedNumber = Math.max(vouchedNumber, number);
     }
@@ -197,8 +205,8 @@ final class LocalPartition {
         fence = epoch;
         vouchedNumber = 0;
         catchUpTarget = Long.MAX_VALUE;
-        if (borrowed != null && borrowed.epoch < epoch) {
-            stopBorrowing();
+        if (interim != null && interim.epoch < epoch) {
+            endInterim();
         }
         loan = leadership == null ? null : leadership.lendTo(epoch);
         if (loan != null) {
@@ -235,10 +243,10 @@ final class LocalPartition {
         return loan != null && loan.epoch() == epoch ? loan : null;
     }
 
-    void stopBorrowing() {
-        if (borrowed != null) {
-            borrowed.withdraw();
-            borrowed = null;
+    void endInterim() {
+        if (interim != null) {
+            interim.withdraw();
+            interim = null;
         }
     }
 
@@ -253,7 +261,7 @@ final class LocalPartition {
     }
 
     void stopLeading() {
-        stopBorrowing();
+        endInterim();
         stopLeadership();
     }
 

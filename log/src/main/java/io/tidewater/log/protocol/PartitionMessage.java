@@ -18,7 +18,7 @@ public record PartitionMessage(PartitionId partition, int epoch, Body body) {
     public record Probe(LogMark durable) implements Body {}
 
     /** Leader to follower, before its probe: this run has answered the fence, and so leads no earlier epoch any more. */
-    @Since(BorrowedLease.LEVEL)
+    @Since(InterimLease.LEVEL)
     public record Stopped(long runId) implements Body {}
 
     /** Leader to follower: records follow from {@code shared}. The log had reached {@code target} after the probe. */
@@ -72,7 +72,7 @@ public record PartitionMessage(PartitionId partition, int epoch, Body body) {
      *
      * @param forMillis counted from when the successor began to ask
      */
-    @Since(BorrowedLease.LEVEL)
+    @Since(InterimLease.LEVEL)
     public record Lent(LogMark end, long forMillis) implements Body {}
 
     /**

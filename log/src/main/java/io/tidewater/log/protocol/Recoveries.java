@@ -143,7 +143,7 @@ final class Recoveries {
 
     private boolean finish(Recovery recovery, long now) {
         if (recovery.isOvertaken()) {
-            recovery.partition.stopBorrowing();
+            recovery.partition.endInterim();
             return true;
         }
         boolean started = recovery.advance(now);

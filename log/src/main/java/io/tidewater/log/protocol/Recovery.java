@@ -102,10 +102,9 @@ final class Recovery {
         this.source = context.nodeId();
         this.beganMillis = context.now();
         this.stepSinceMillis = beganMillis;
-        partition.stopBorrowing();
-        if (predecessor != null ? recoveries.seemsAlive(predecessor) : partition.leadership != null) {
-            partition.borrowed = new BorrowedLease(replica, assignment.epoch(), beganMillis);
-        }
+        partition.endInterim();
+        boolean isPlanned = predecessor != null ? recoveries.seemsAlive(predecessor) : partition.leadership != null;
+        partition.interim = new InterimLease(replica, assignment.epoch(), isPlanned, beganMillis);
     }
 
     boolean isOvertaken() {
@@ -144,8 +143,8 @@ final class Recovery {
             askAtMillis = Long.MAX_VALUE;
             recoveries.readCatalog(this);
         }
-        if (partition.borrowed != null) {
-            partition.borrowed.publish(partition.borrowed.lentUntilMillis(), now);
+        if (partition.interim != null) {
+            partition.interim.publish(partition.interim.lentUntilMillis(), now);
         }
         return step == Step.START
                 && replica.append(
@@ -166,8 +165,8 @@ final class Recovery {
                 }
             }
             case PartitionMessage.Lent(LogMark end, long forMillis) -> {
-                if (partition.borrowed != null && recoveries.isRegistered(from, runId)) {
-                    partition.borrowed.take(end, beganMillis + forMillis);
+                if (partition.interim != null && recoveries.isRegistered(from, runId)) {
+                    partition.interim.take(end, beganMillis + forMillis);
                 }
             }
             case PartitionMessage.Fetched(long answered, boolean hasTarget) -> {
@@ -288,8 +287,8 @@ final class Recovery {
             answers.values().forEach(answer -> partition.noteStopped(answer.runId(), assignment.epoch()));
             partition.raiseFence(assignment.epoch(), context.runId(), now);
             LocalPartition.Loan own = partition.loanTo(assignment.epoch());
-            if (own != null && partition.borrowed != null) {
-                partition.borrowed.take(own.end(), own.untilMillis());
+            if (own != null && partition.interim != null) {
+                partition.interim.take(own.end(), own.untilMillis());
             }
             enter(Step.FENCE, now);
         } else if (now >= askAtMillis) {
@@ -375,6 +374,9 @@ final class Recovery {
             // The last leader may have told clients that these records are durable, and the store may be down.
             answers.values()
                     .forEach(answer -> replica.learnDurable(answer.fenced().durable()));
+            if (partition.interim != null && !catalogWanted && assignment.isActive() && partition.followedVouchingLeader()) {
+                partition.interim.takeFenced(target, now);
+            }
             enter(catalogWanted ? Step.CATALOG : Step.START, now);
         } else if (source.equals(context.nodeId())
                 || (isCutOff(source) && !isSourceLastResort)

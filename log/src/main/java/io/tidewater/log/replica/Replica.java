@@ -73,7 +73,7 @@ public final class Replica {
     private long snapshotDurable;
 
     private volatile @Nullable LeaderLease lease;
-    private volatile @Nullable LeaderLease borrowed;
+    private volatile @Nullable LeaderLease interim;
     private volatile long committedPosition;
     private volatile long sealableBytes;
 
@@ -215,8 +215,8 @@ public final class Replica {
     }
 
     /** The same for a node that is about to lead, and gives only the committed position meanwhile. */
-    public void setBorrowed(@Nullable LeaderLease value) {
-        borrowed = value;
+    public void setInterim(@Nullable LeaderLease value) {
+        interim = value;
     }
 
     public LogSummary summary() {
@@ -445,7 +445,7 @@ public final class Replica {
     @Nullable
     LeaderLease lease() {
         LeaderLease found = lease;
-        found = found != null ? found : borrowed;
+        found = found != null ? found : interim;
         return found != null ? found : lease;
     }
 

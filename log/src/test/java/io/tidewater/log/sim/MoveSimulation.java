@@ -40,7 +40,7 @@ public final class MoveSimulation {
         SimReader reader = new SimReader(world);
         reader.keepAsking(10);
         scheduler.runFor(scheduler.between(50, 300));
-        for (int moves = scheduler.between(1, 2); moves > 0; moves--) {
+        for (int moves = scheduler.between(0, 2); moves > 0; moves--) {
             // A follower that has missed pings has granted less than the leader's lease.
             if (scheduler.chance(0.5)) {
                 SimNode leader = world.leader(0);
@@ -51,11 +51,22 @@ public final class MoveSimulation {
             move();
             scheduler.runFor(scheduler.between(1, 30));
         }
-        replaceTheLeader();
+        // The next leader may hold rows that its predecessor has yet to commit, and be replaced in its turn.
+        for (int failovers = scheduler.between(1, 2); failovers > 0; failovers--) {
+            world.nodes.forEach(node -> node.disk.maxSyncMillis = scheduler.oneOf(List.of(2, 2, 80)));
+            replaceTheLeader();
+            scheduler.runFor(scheduler.between(1, 60));
+            if (scheduler.chance(0.5)) {
+                world.network.heal();
+            }
+        }
         scheduler.runFor(900);
 
         world.network.heal();
-        world.nodes.forEach(node -> controller.setReachable(node, true));
+        world.nodes.forEach(node -> {
+            node.disk.maxSyncMillis = 2;
+            controller.setReachable(node, true);
+        });
         scheduler.runFor(100);
         reader.stop();
         new Calm(world).checkProgress(producers, false);
@@ -89,9 +100,10 @@ public final class MoveSimulation {
         SimNode leader = world.leader(0);
         SimNode kept = scheduler.oneOf(world.nodes);
         for (SimNode other : world.nodes) {
-            if (!other.equals(kept)) {
+            if (!other.equals(kept) && !other.equals(leader)) {
                 world.network.cut(leader, other);
                 world.network.cut(other, leader);
+                other.step(log -> log.onDisconnect(leader.id()));
             }
         }
         controller.setReachable(leader, false);

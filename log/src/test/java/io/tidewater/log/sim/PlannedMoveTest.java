@@ -117,6 +117,21 @@ class PlannedMoveTest {
         assertThat(positionAt(scene.node(1))).isNegative();
     }
 
+    @Test
+    void afterAFailoverOnlyWritesWaitForTheOldLeadersLease() {
+        long position = scene.write(0, 5, Level.REPLICATED).value().position();
+        scene.world.isolate(scene.node(0));
+        scene.controller.setReachable(scene.node(0), false);
+        scene.node(1).step(log -> log.onDisconnect("n0"));
+        scene.controller.elect(0, "n1");
+
+        scene.until(() -> positionAt(scene.node(1)) >= 0);
+
+        assertThat(positionAt(scene.node(1))).isEqualTo(position);
+        assertThat(positionAt(scene.node(0))).as("under its lease").isEqualTo(position);
+        assertThat(scene.isServed(0)).isFalse();
+    }
+
     /** For how many of the next milliseconds a question to the partition's leader gets no position. */
     private int unansweredMillis(int millis) {
         List<long[]> answers = new ArrayList<>();

@@ -6,11 +6,13 @@ import io.tidewater.spi.log.LogMark;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the next leader of a planned move give the partition's replicated position before it serves, so that reads do not wait for
- * its recovery. Its predecessor, which may be the same node, has committed its whole log, stopped, and lent the rest of its lease. No
- * other node serves before that ends, and this one has committed nothing of its own, so the position stands still.
+ * Lets a partition's next leader give the replicated position before it serves, so that reads need not wait as writes do. That is the
+ * end of the last epoch, which stands still until some node serves.
+ *
+ * <p>In a planned move the predecessor, which may be the same node, has committed its whole log, stopped, and lent the rest of its lease.
+ * After a failover it may still run under its lease, but is known to give no other position: see {@link #takeFenced}.
  */
-final class BorrowedLease {
+final class InterimLease {
     /** The first feature level at which every replica keeps the grants that a loan rests on. */
     static final int LEVEL = 8;
 
@@ -26,15 +28,17 @@ final class BorrowedLease {
     private final long awaitedUntilMillis;
     private @Nullable LogMark end;
     private long lentUntilMillis = Long.MIN_VALUE;
+    private long unrivalledMillis = Long.MAX_VALUE;
 
     /** A reader reads the position before it checks the lease, so one that has lapsed is never renewed. */
     private @Nullable LeaderLease published;
 
-    BorrowedLease(Replica replica, int epoch, long nowMillis) {
+    /** @param isPlanned whether a loan is to be expected, which proofs then wait for */
+    InterimLease(Replica replica, int epoch, boolean isPlanned, long nowMillis) {
         this.replica = replica;
         this.epoch = epoch;
-        this.awaitedUntilMillis = nowMillis + PATIENCE_MILLIS;
-        replica.setBorrowed(AWAITED);
+        this.awaitedUntilMillis = isPlanned ? nowMillis + PATIENCE_MILLIS : Long.MIN_VALUE;
+        publish(Long.MIN_VALUE, nowMillis);
     }
 
     /** Hears where the predecessor's log ends, and until when no other node than this can serve. */
@@ -43,8 +47,29 @@ final class BorrowedLease {
         lentUntilMillis = Math.max(lentUntilMillis, untilMillis);
     }
 
+    /**
+     * Hears the end of the highest log of a fenced majority, whose leader heeds {@linkplain FollowerVouching vouching}. It can commit no
+     * later record. Once this one is old enough it gives no earlier position either, without the word of a follower that is not fenced.
+     */
+    void takeFenced(LogMark highest, long nowMillis) {
+        if (end == null) {
+            end = highest;
+            unrivalledMillis = nowMillis + LogTiming.VOUCHED_AGE_MILLIS;
+        }
+    }
+
+    /** Whether an earlier leader that still has a lease can give no other position. */
+    boolean isUnrivalledAt(long nowMillis) {
+        return nowMillis >= unrivalledMillis;
+    }
+
     long lentUntilMillis() {
         return lentUntilMillis;
+    }
+
+    /** Whether the predecessor has said that it is all committed. */
+    boolean isLent() {
+        return lentUntilMillis != Long.MIN_VALUE;
     }
 
     boolean endsAt(LogMark mark) {
@@ -60,7 +85,7 @@ final class BorrowedLease {
         replica.commit(end.recordNumber());
         published = published == null ? new LeaderLease() : published;
         published.holdUntil(untilMillis);
-        replica.setBorrowed(published);
+        replica.setInterim(published);
     }
 
     boolean holdsAt(long nowMillis) {
@@ -80,6 +105,6 @@ final class BorrowedLease {
             published.holdUntil(Long.MIN_VALUE);
             published = null;
         }
-        replica.setBorrowed(next);
+        replica.setInterim(next);
     }
 }
