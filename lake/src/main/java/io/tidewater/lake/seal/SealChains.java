@@ -47,6 +47,11 @@ public final class SealChains {
      */
     private final Map<Integer, Integer> contested = new HashMap<>();
 
+    /** Those that have gone to another leader. The log leads them until it is fenced, but a seal that had one would lose to that leader's. */
+    private final BitSet departed = new BitSet();
+
+    private boolean hasNewDepartures;
+
     /** Set while waits keep coming for new partitions, where any bulk seal would be in their way. */
     private boolean hurriesAll;
 
@@ -95,11 +100,24 @@ public final class SealChains {
     /** This node has become the partition's leader. */
     void gained(int partition, int epoch) {
         contested.put(partition, epoch);
+        departed.clear(partition);
     }
 
-    /** Makes all rows due, each in its partition's own chain. */
+    /** Another node has become its leader. */
+    void lost(int partition) {
+        departed.set(partition);
+        hasNewDepartures = true;
+    }
+
+    /**
+     * Makes the gained partitions' rows due, which have waited under another leader. After a loss all rows are, since the pieces of views
+     * that this node holds for the new leader are saved only once every row of theirs is durable.
+     */
     void hurryAfterMove() {
-        bulk.hurry();
+        if (hasNewDepartures) {
+            hasNewDepartures = false;
+            bulk.hurry();
+        }
         contested.keySet().forEach(owed::set);
         if (hasPartitions(hurried)) {
             hurried.hurry();
@@ -137,12 +155,13 @@ public final class SealChains {
     /** Those that a queue's next seal may take. It does not change afterward. */
     public IntPredicate partitionsOf(SealQueue queue) {
         boolean isHurried = queue.equals(hurried);
-        BitSet inOther = (isHurried ? bulk : hurried).partitionsInFlight(0);
+        BitSet barred = (isHurried ? bulk : hurried).partitionsInFlight(0);
+        barred.or(departed);
         BitSet wanted = (BitSet) owed.clone();
         hurriedUntilMillis.keySet().forEach(wanted::set);
         contested.keySet().forEach(wanted::set);
         boolean wantsAll = hurriesAll;
-        return partition -> (wantsAll || wanted.get(partition)) == isHurried && !inOther.get(partition);
+        return partition -> (wantsAll || wanted.get(partition)) == isHurried && !barred.get(partition);
     }
 
     /** Those whose backlog a queue is to go by: the same, and those that it has in flight. */

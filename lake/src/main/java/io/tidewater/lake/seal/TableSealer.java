@@ -47,7 +47,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +130,7 @@ public final class TableSealer implements AutoCloseable {
     private @Nullable TablePlacement placement;
     private long markedVersion;
     private long hurryAtMillis = Long.MAX_VALUE;
+    private long takenOverMillis;
 
     /** The newest revision that a file was written under. */
     private long revision;
@@ -221,7 +221,7 @@ public final class TableSealer implements AutoCloseable {
         }
         catchUp(latest, known.root());
         if (Threads.nowMillis() >= hurryAtMillis) {
-            hurryAtMillis = Long.MAX_VALUE;
+            hurryAtMillis = Threads.nowMillis() < takenOverMillis ? takenOverMillis : Long.MAX_VALUE;
             chains.hurryAfterMove();
         }
         if (allAwaited.getAndSet(false)) {
@@ -300,16 +300,11 @@ public final class TableSealer implements AutoCloseable {
         }
         if (latest != placement) {
             takeTurn(latest);
-            noteGained(latest);
+            noteMoves(latest);
         }
         chains.endContests(
                 root.boundary(),
                 partition -> latest.leader(partition).equals(services.node().nodeId()));
-        if (latest != placement && hasLeaderMoved(latest)) {
-            // Rows that have waited under the old leader must not wait a whole interval again.
-            chains.hurryAfterMove();
-            hurryAtMillis = Threads.nowMillis() + TAKEOVER_MILLIS;
-        }
         int lost = 0;
         for (Chain chain : both) {
             watchForGap(chain.queue, root);
@@ -356,31 +351,30 @@ public final class TableSealer implements AutoCloseable {
         }
     }
 
-    /** Whether a partition that this node leads or led has entered an epoch other than its first. */
-    private boolean hasLeaderMoved(TablePlacement latest) {
-        String self = services.node().nodeId();
-        List<Assignment> before = placement == null ? List.of() : placement.assignments();
-        return IntStream.range(0, latest.assignments().size()).anyMatch(partition -> {
-            Assignment now = latest.assignments().get(partition);
-            Assignment old = partition < before.size() ? before.get(partition) : null;
-            return now.epoch() > (old == null ? 1 : old.epoch())
-                    && (now.leader().equals(self)
-                            || (old != null && old.leader().equals(self)));
-        });
-    }
-
-    /** After a restart, the other leader may be this node's earlier run. */
-    private void noteGained(TablePlacement latest) {
+    /** A new epoch under the same leader is no move. After a restart, the other leader may be this node's earlier run. */
+    private void noteMoves(TablePlacement latest) {
         String self = services.node().nodeId();
         List<Assignment> before = placement == null ? List.of() : placement.assignments();
         for (int partition = 0; partition < latest.assignments().size(); partition++) {
             Assignment now = latest.assignments().get(partition);
-            boolean led =
-                    partition < before.size() && before.get(partition).leader().equals(self);
-            if (now.epoch() > 1 && now.leader().equals(self) && !led) {
-                chains.gained(partition, now.epoch());
+            Assignment old = partition < before.size() ? before.get(partition) : null;
+            boolean led = old != null && old.leader().equals(self);
+            if (now.leader().equals(self)) {
+                if (now.epoch() > 1 && (old == null || !led || old.leaderRunId() != now.leaderRunId())) {
+                    chains.gained(partition, now.epoch());
+                    hurrySoon();
+                }
+            } else if (led) {
+                chains.lost(partition);
+                hurrySoon();
             }
         }
+    }
+
+    /** Moves that follow one another share a seal, and the last gets one that is late enough. */
+    private void hurrySoon() {
+        takenOverMillis = Threads.nowMillis() + TAKEOVER_MILLIS;
+        hurryAtMillis = Math.min(hurryAtMillis, takenOverMillis);
     }
 
     private void takeTurn(TablePlacement latest) {

@@ -34,6 +34,28 @@ class SealChainsTest {
     }
 
     @Test
+    void aGainedPartitionLeavesTheBulkToItsOwnTime() {
+        chains.gained(1, 3);
+        chains.hurryAfterMove();
+
+        assertThat(hurried.shouldTake(ROWS, 0)).isTrue();
+        assertThat(bulk.shouldTake(ROWS, 0)).isFalse();
+    }
+
+    @Test
+    void aLostPartitionIsLeftToItsNewLeaderWhileTheRestIsHurried() {
+        chains.lost(1);
+        chains.hurryAfterMove();
+
+        assertThat(bulk.shouldTake(ROWS, 0)).isTrue();
+        assertThat(partitionsOf(bulk)).containsExactly(0, 2);
+        assertThat(partitionsOf(hurried)).isEmpty();
+
+        chains.gained(1, 3);
+        assertThat(partitionsOf(hurried)).containsExactly(1);
+    }
+
+    @Test
     void aPartitionFromAnotherLeaderIsSealedApartUntilTheCatalogHasItsEpoch() {
         chains.gained(1, 3);
         chains.hurryAfterMove();
