@@ -374,7 +374,10 @@ final class Recovery {
             // The last leader may have told clients that these records are durable, and the store may be down.
             answers.values()
                     .forEach(answer -> replica.learnDurable(answer.fenced().durable()));
-            if (partition.interim != null && !catalogWanted && assignment.isActive() && partition.followedVouchingLeader()) {
+            if (partition.interim != null
+                    && !catalogWanted
+                    && assignment.isActive()
+                    && partition.followedVouchingLeader()) {
                 partition.interim.takeFenced(target, now);
             }
             enter(catalogWanted ? Step.CATALOG : Step.START, now);
