@@ -265,7 +265,7 @@ public final class Node implements AutoCloseable {
                 "Watching the machine",
                 timer,
                 MachineLoad.PERIOD_MILLIS,
-                new MachineLoad(Path.of("/proc/stat"), control::reportCpu));
+                new MachineLoad(Path.of("/proc"), control::reportCpu));
         own(new Trials(context, cluster, store, timer, control));
 
         KeyRing keys = new KeyRing(control);

@@ -16,9 +16,20 @@ final class AllowedCores {
     private static final int WAITING_FOR_DISK = 4;
     private static final int STOLEN = 7;
 
+    /** Ticks since the machine started. Those that a virtual machine's host took are not idle. */
+    record Ticks(long total, long idle, long stolen) {
+        static final Ticks UNKNOWN = new Ticks(0, 0, 0);
+
+        /** What has passed since then, if both are known. */
+        Ticks since(Ticks before) {
+            return before.total == 0 || total <= before.total
+                    ? UNKNOWN
+                    : new Ticks(total - before.total, idle - before.idle, stolen - before.stolen);
+        }
+    }
+
     private final Path proc;
-    private long totalBefore;
-    private long idleBefore;
+    private Ticks before = Ticks.UNKNOWN;
 
     AllowedCores(Path proc) {
         this.proc = proc;
@@ -26,8 +37,15 @@ final class AllowedCores {
 
     /** Since the last call, or 0 if that is not known. */
     double busyShare() {
+        Ticks passed = passed();
+        return passed.total() == 0 ? 0 : 1 - (double) passed.idle() / passed.total();
+    }
+
+    /** Since the last call. */
+    Ticks passed() {
         long total = 0;
         long idle = 0;
+        long stolen = 0;
         BitSet allowed = allowed();
         for (String line : linesOf("stat")) {
             List<String> fields = Arrays.asList(line.split(" +", STOLEN + 3));
@@ -40,13 +58,13 @@ final class AllowedCores {
                         .toArray();
                 total += Arrays.stream(ticks).sum();
                 idle += ticks[IDLE] + ticks[WAITING_FOR_DISK];
+                stolen += ticks.length > STOLEN ? ticks[STOLEN] : 0;
             }
         }
-        double share =
-                totalBefore == 0 || total <= totalBefore ? 0 : 1 - (double) (idle - idleBefore) / (total - totalBefore);
-        totalBefore = total;
-        idleBefore = idle;
-        return share;
+        Ticks now = new Ticks(total, idle, stolen);
+        Ticks passed = now.since(before);
+        before = now;
+        return passed;
     }
 
     private BitSet allowed() {

@@ -12,18 +12,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MachineLoadTest {
     @Test
-    void stolenTimeCountsTwiceAndWaitingForTheDiskNotAtAll(@TempDir Path folder) throws IOException {
+    void onlyItsOwnCoresCountStolenTimeTwiceAndWaitingForTheDiskNotAtAll(@TempDir Path folder) throws IOException {
         Path stat = folder.resolve("stat");
+        Files.writeString(Files.createDirectory(folder.resolve("self")).resolve("status"), "Cpus_allowed_list:\t1\n");
         List<Integer> reports = new ArrayList<>();
-        MachineLoad load = new MachineLoad(stat, reports::add);
+        MachineLoad load = new MachineLoad(folder, reports::add);
         load.run();
         assertThat(reports).isEmpty();
 
-        for (int second = 0; second < 12; second++) {
+        for (int second = 1; second < 13; second++) {
             Files.writeString(
                     stat,
-                    "cpu  %d 0 %d %d %d 0 0 %d 5 0\ncpu0 1 2 3\n"
-                            .formatted(30 * second, 20 * second, 30 * second, 10 * second, 10 * second));
+                    "cpu  0 0 0 %6$d 0 0 0 0\ncpu0 0 0 0 %6$d 0 0 0 0\ncpu1 %1$d 0 %2$d %3$d %4$d 0 0 %5$d 5 0\n"
+                            .formatted(30 * second, 20 * second, 30 * second, 10 * second, 10 * second, 100 * second));
             load.run();
         }
         assertThat(reports).startsWith(35).endsWith(70);
