@@ -2,6 +2,7 @@ package io.tidewater.control.leader;
 
 import io.tidewater.control.plan.Autoscaler;
 import io.tidewater.control.plan.Homes;
+import io.tidewater.control.plan.MoveBudget;
 import io.tidewater.control.plan.PlacementPlanner;
 import io.tidewater.control.plan.ReadRoles;
 import io.tidewater.control.plan.WeakNodes;
@@ -70,7 +71,8 @@ public final class Controller {
     private final Autoscaler autoscaler;
     private final ReadRoles readRoles;
     private final WeakNodes weakNodes = new WeakNodes();
-    private final Homes homes = new Homes();
+    private final MoveBudget moveBudget = new MoveBudget();
+    private final Homes homes;
     private final long startedAtMillis;
     private final List<CompletableFuture<ControlState>> waiters = new ArrayList<>();
 
@@ -113,7 +115,6 @@ public final class Controller {
     private long tickedAtMillis = NodeSession.NEVER;
     private long plannedAtMillis = NodeSession.NEVER;
     private long balancedAtMillis;
-    private long restUntilMillis = NodeSession.NEVER;
     private boolean planWanted;
     private boolean unresolved;
     private boolean unbalanced = true;
@@ -134,7 +135,8 @@ public final class Controller {
         startedAtMillis = nowMillis;
         balancedAtMillis = nowMillis;
         autoscaler = new Autoscaler(nowMillis);
-        readRoles = new ReadRoles(autoscaler, nowMillis);
+        homes = new Homes(moveBudget, nowMillis);
+        readRoles = new ReadRoles(autoscaler, moveBudget, nowMillis);
         heartbeats = new HeartbeatManager(state, timeouts, effects, nowMillis);
         registrations = new NodeRegistrations(voters);
         leases = new LeaseManager(state, heartbeats, nowMillis);
@@ -514,17 +516,16 @@ public final class Controller {
         listing.record(draft, effects.isStoreKnownDown());
         if (!draft.ring().equals(state.ring())) {
             unbalanced = true;
-            restUntilMillis = nowMillis;
             autoscaler.noteReplicasMoving(nowMillis);
         }
         boolean isRound = nowMillis - balancedAtMillis >= BALANCE_MILLIS;
-        planner.assignReads(readRoles, isRound, nowMillis);
         if (isRound) {
             balancedAtMillis = nowMillis;
-            boolean isResting = nowMillis < restUntilMillis;
-            if (planner.reviewHomes(homes, nowMillis) || (unbalanced && !isResting)) {
-                balance(planner, isResting);
-            }
+            planner.beginRound(moveBudget, nowMillis);
+        }
+        planner.assignReads(readRoles, isRound, nowMillis);
+        if (isRound && (planner.reviewHomes(homes, nowMillis) || unbalanced)) {
+            balance(planner);
         }
         List<Member> cut = heartbeats.hasSuspicions() ? planner.cutFromLeaders() : List.of();
         Stream.concat(planner.awaitedForZones().stream(), cut.stream())
@@ -532,13 +533,11 @@ public final class Controller {
         return awaited;
     }
 
-    private void balance(PlacementPlanner planner, boolean isResting) {
-        PlacementPlanner.Spread spread = planner.balance(homes, isResting, nowMillis);
+    private void balance(PlacementPlanner planner) {
+        PlacementPlanner.Spread spread = planner.balance(homes, nowMillis);
         unbalanced = spread != PlacementPlanner.Spread.EVEN;
         if (spread == PlacementPlanner.Spread.REPLICAS_AWAY) {
             autoscaler.noteReplicasMoving(nowMillis);
-        } else if (unbalanced && !isResting) {
-            restUntilMillis = nowMillis + planner.restMillis();
         }
     }
 

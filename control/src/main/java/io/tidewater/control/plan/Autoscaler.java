@@ -1,9 +1,11 @@
 package io.tidewater.control.plan;
 
+import static io.tidewater.control.plan.NodeEligibility.areMany;
+
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.MirrorUsage;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Says when the ring and the readers get more nodes, which is within seconds, and when fewer, which is after ten calm minutes.
@@ -18,9 +20,6 @@ public final class Autoscaler {
 
     /** Nodes that share a machine, or a large scan, are all busy together. More of them help only if they are this much less so. */
     private static final int SPARE_MARGIN_PERCENT = 25;
-
-    /** A saturated machine on which the log's work gets less than this is compiling, is robbed by its host, or is full of reads. */
-    private static final int OWN_WORK_PERCENT = 60;
 
     private static final int CALM_PERCENT = 30;
 
@@ -48,24 +47,26 @@ public final class Autoscaler {
     private static final long CALM_MILLIS = 600_000;
     private static final long RING_SHRINK_MILLIS = 60_000;
 
+    private final Growth ringGrowth = new Growth(GROWTH_MILLIS);
+    private final Growth readersGrowth = new Growth(RELIEF_MILLIS);
+
     private long ringHadCpuAtMillis;
     private long ringNotFullAtMillis;
     private long ringNeededAtMillis;
-    private long ringGrewAtMillis;
+
     private long replicasMovedAtMillis;
     private long readersHadCpuAtMillis;
     private long readersNeededAtMillis;
-    private long readersGrewAtMillis;
 
     public Autoscaler(long nowMillis) {
         ringHadCpuAtMillis = nowMillis;
         ringNotFullAtMillis = nowMillis;
         ringNeededAtMillis = nowMillis;
-        ringGrewAtMillis = nowMillis - GROWTH_MILLIS;
+
         replicasMovedAtMillis = nowMillis;
         readersHadCpuAtMillis = nowMillis;
         readersNeededAtMillis = nowMillis;
-        readersGrewAtMillis = nowMillis;
+        readersGrowth.note(0, nowMillis);
     }
 
     public void noteReplicasMoving(long nowMillis) {
@@ -84,8 +85,7 @@ public final class Autoscaler {
             ringHadCpuAtMillis = nowMillis;
         }
         long full = ring.stream()
-                .filter(id ->
-                        nodes.health().cpu(id).saturated() && cpu(nodes, id) > OWN_WORK_PERCENT && nodes.isWarm(id))
+                .filter(id -> nodes.health().cpu(id).saturated() && nodes.isFull(id) && nodes.isWarm(id))
                 .count();
         if (2 * full <= ring.size() || !haveOthersCpu(nodes, ring, Member.Role.INGEST)) {
             ringNotFullAtMillis = nowMillis;
@@ -95,15 +95,19 @@ public final class Autoscaler {
             ringNeededAtMillis = nowMillis;
         }
         long stillMillis = nowMillis - replicasMovedAtMillis;
-        boolean isSettled = stillMillis >= RELIEF_MILLIS || nowMillis - ringGrewAtMillis >= STUCK_MILLIS;
-        // Moves within a ring that is full cannot relieve it, so only those of its last growth are waited for.
-        boolean mustDouble = (isSettled && areMany(ring, id -> backlog(nodes, id) > FULL_BACKLOG_PERCENT))
-                || (nowMillis - ringNotFullAtMillis >= FULL_LASTING_MILLIS
-                        && nowMillis - ringGrewAtMillis >= GROWTH_MILLIS);
-        if (mustDouble
-                || (isSettled
-                        && (nowMillis - ringHadCpuAtMillis >= LASTING_MILLIS || wouldBeBusyWithoutLost(nodes, ring)))) {
-            ringGrewAtMillis = nowMillis;
+        double rows = (double) nodes.health().weights().totalRowsPerSecond();
+        // Moves within a ring that is short of CPU cannot relieve it, so only those of its last growth are waited for.
+        boolean isLongAgo = ringGrowth.millisSince(nowMillis) >= STUCK_MILLIS;
+        boolean isSettled = stillMillis >= RELIEF_MILLIS || isLongAgo;
+        boolean mayRepeat = ringGrowth.mayRepeat(rows, nowMillis);
+        // Nodes without CPU seal late, so their backlog says no more than that.
+        boolean lacksDisks = isSettled && areMany(ring, nodes::isShortOfDisk) && (mayRepeat || !nodes.isRingFull());
+        boolean mustDouble = lacksDisks || (mayRepeat && nowMillis - ringNotFullAtMillis >= FULL_LASTING_MILLIS);
+        boolean lacksCpu = mayRepeat
+                && nowMillis - ringHadCpuAtMillis >= LASTING_MILLIS
+                && (stillMillis >= LASTING_MILLIS || isLongAgo);
+        if (mustDouble || (isSettled && (lacksCpu || wouldBeBusyWithoutLost(nodes, ring)))) {
+            ringGrowth.note(rows, nowMillis);
             ringHadCpuAtMillis = nowMillis;
             return mustDouble ? Resize.DOUBLE : Resize.GROW_BY_HALF;
         }
@@ -117,7 +121,10 @@ public final class Autoscaler {
         if (areMany(readers, id -> Math.max(cpu(nodes, id), hashed(nodes, id)) > CALM_PERCENT)) {
             readersNeededAtMillis = nowMillis;
         }
+        // Loading mirrors is what a growth itself costs.
         if (!areMany(readers, id -> cpu(nodes, id) > BUSY_READER_PERCENT && (nodes.isWarm(id) || nodes.isRead(id)))
+                || readers.stream()
+                        .anyMatch(id -> nodes.health().usage(id).mirrors().loading())
                 || !haveOthersCpu(nodes, readers, Member.Role.QUERY)) {
             readersHadCpuAtMillis = nowMillis;
         }
@@ -127,9 +134,16 @@ public final class Autoscaler {
                                 .filter(id -> hashed(nodes, id) > BUSY_READER_PERCENT)
                                 .count()
                 > readers.size();
-        if ((areFull || nowMillis - readersHadCpuAtMillis >= READERS_LASTING_MILLIS)
-                && nowMillis - readersGrewAtMillis >= RELIEF_MILLIS) {
-            readersGrewAtMillis = nowMillis;
+        double lookups = nodes.draft().members().keySet().stream()
+                .flatMap(id -> nodes.health().usage(id).mirrors().tables().stream())
+                .mapToDouble(MirrorUsage.Table::readsPerSecond)
+                .sum();
+        // New readers load their mirrors from the leaders. While those are full, only a lack of memory is worth that.
+        boolean lackCpu = nowMillis - readersHadCpuAtMillis >= READERS_LASTING_MILLIS
+                && readersGrowth.mayRepeat(lookups, nowMillis)
+                && (!nodes.isRingFull() || nowMillis - readersHadCpuAtMillis >= STUCK_MILLIS);
+        if (lackCpu || (areFull && readersGrowth.millisSince(nowMillis) >= RELIEF_MILLIS)) {
+            readersGrowth.note(lookups, nowMillis);
             return Resize.DOUBLE;
         }
         return nowMillis - readersNeededAtMillis >= CALM_MILLIS ? Resize.SHRINK : Resize.KEEP;
@@ -142,11 +156,6 @@ public final class Autoscaler {
                 && areMany(ring, id -> !nodes.isLive(id))
                 && areMany(live, id -> cpu(nodes, id) * ring.size() > BUSY_LOG_PERCENT * live.size())
                 && haveOthersCpu(nodes, ring, Member.Role.INGEST);
-    }
-
-    /** Whether a quarter of the nodes meet the condition. Fewer would mean skewed load, which more nodes do not fix. */
-    private static boolean areMany(List<String> nodeIds, Predicate<String> condition) {
-        return !nodeIds.isEmpty() && 4 * nodeIds.stream().filter(condition).count() >= nodeIds.size();
     }
 
     /** Whether most of the nodes that could join these, or over half as many as these are, have far more CPU to spare than the busy quarter. */

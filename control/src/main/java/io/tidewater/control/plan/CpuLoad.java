@@ -16,7 +16,7 @@ public record CpuLoad(int percent, boolean saturated, boolean latelySaturated, b
 
     public static final int SATURATED_PERCENT = 95;
 
-    private static final int BUSY_PERCENT = 50;
+    static final int BUSY_PERCENT = 50;
     private static final int NOISE_PERCENT = 5;
 
     boolean isBusy() {

@@ -128,7 +128,7 @@ final class Failover {
                 + (nodes.health().isSlow(nodeId) ? 0 : 8)
                 + (nodes.isOnDuty(nodeId) ? 4 : 0)
                 + (nodes.health().cpu(nodeId).saturated() ? 0 : 2)
-                + (newcomers.isOnTrial(nodeId) ? 0 : 1);
+                + (newcomers.isUntried(nodeId) ? 0 : 1);
     }
 
     private boolean isCutOff(String leader, Assignment assignment) {

@@ -1,5 +1,6 @@
 package io.tidewater.control.plan;
 
+import io.tidewater.control.plan.MoveBudget.Gain;
 import io.tidewater.control.plan.Scales.Item;
 import io.tidewater.control.state.StateDraft;
 import io.tidewater.core.PartitionId;
@@ -27,18 +28,27 @@ public final class Homes {
     /** A move that has made no step for so long is given up. */
     private static final long STUCK_MILLIS = 20_000;
 
-    private record Move(List<String> home, int epoch, long steppedAtMillis) {}
+    private record Move(List<String> home, Gain gain, int epoch, long steppedAtMillis) {}
 
-    private final Newcomers newcomers = new Newcomers();
-    private final RingPressure pressure = new RingPressure();
+    private final Newcomers newcomers;
+    private final MoveBudget budget;
     private Map<PartitionId, Move> moves = Map.of();
-    private Map<PartitionId, List<String>> homes = Map.of();
+    private Map<PartitionId, Item> homes = Map.of();
     private Map<String, Long> unevenSinceMillis = Map.of();
     private int doublings;
     private long drainedAtMillis;
 
-    /** The homes that weight has decided, each with its leader first. */
-    Map<PartitionId, List<String>> decided() {
+    public Homes(MoveBudget budget, long nowMillis) {
+        this.newcomers = new Newcomers(nowMillis);
+        this.budget = budget;
+    }
+
+    MoveBudget budget() {
+        return budget;
+    }
+
+    /** The partitions whose homes weight has decided. */
+    Map<PartitionId, Item> decided() {
         return homes;
     }
 
@@ -48,32 +58,29 @@ public final class Homes {
 
     /** Returns whether some partition has a new home, or is on its way to one. */
     boolean review(NodeEligibility nodes, long nowMillis) {
-        newcomers.note(nodes);
-        boolean isPressed = pressure.review(nodes, nowMillis);
-        newcomers.reviewTrials(nodes, isPressed, nowMillis);
+        newcomers.note(nodes, nowMillis);
         Windows windows = new Windows(nodes);
         Scales scales = new Scales();
         List<Item> items = weigh(nodes, windows, scales, nowMillis);
-        List<List<String>> before = items.stream().map(item -> item.home).toList();
+
         if (nodes.health().weights().areKnown(nodes.draft().ring(), nowMillis)) {
-            level(nodes, windows, scales, items, isPressed, nowMillis);
+            level(nodes, windows, scales, items, nowMillis);
         }
-        Map<PartitionId, List<String>> decided = new HashMap<>();
+        Map<PartitionId, Item> decided = new HashMap<>();
         Map<PartitionId, Move> underWay = new HashMap<>();
-        boolean planned = false;
-        for (int i = 0; i < items.size(); i++) {
-            Item item = items.get(i);
-            planned |= !item.home.equals(before.get(i));
+        for (Item item : items) {
             if (item.heavy || !item.isAtHome()) {
-                decided.put(item.id, item.home);
+                decided.put(item.id, item);
             }
-            if (item.heavy && !item.isAtHome()) {
-                Move move = new Move(item.home, item.assignment.epoch(), nowMillis);
+            // A move for order is planned anew whenever the budget allows one.
+            if (item.heavy && !item.isAtHome() && item.gain != Gain.ORDER) {
+                Move move = new Move(item.home, item.gain, item.assignment.epoch(), nowMillis);
                 Move last = moves.getOrDefault(item.id, move);
                 underWay.put(item.id, last.home().equals(move.home()) && last.epoch() == move.epoch() ? last : move);
             }
         }
-        boolean changed = planned || !underWay.isEmpty() || !decided.keySet().containsAll(homes.keySet());
+        boolean changed =
+                !items.stream().allMatch(Item::isAtHome) || !decided.keySet().containsAll(homes.keySet());
         homes = decided;
         moves = underWay;
         return changed;
@@ -83,6 +90,7 @@ public final class Homes {
         PartitionWeights weights = nodes.health().weights();
         List<Item> items = new ArrayList<>();
         List<Item> homeless = new ArrayList<>();
+        Set<String> ring = Set.copyOf(nodes.draft().ring());
         for (Map.Entry<Long, StateDraft.Table> table : nodes.draft().tables().entrySet()) {
             for (int partition = 0; partition < table.getValue().size(); partition++) {
                 // A partition without rows costs a little too.
@@ -93,12 +101,19 @@ public final class Homes {
                         weights.isHeavy(table.getKey(), partition));
                 items.add(item);
                 Move move = item.heavy ? moves.get(item.id) : null;
-                if (move != null && canGoOn(move, nodes, windows, nowMillis)) {
+                if (move != null && canGoOn(move, nodes, nowMillis)) {
+                    item.gain = move.gain();
                     scales.put(item, move.home());
                 } else if (!item.heavy || windows.indexOf(item.home) != Windows.NONE) {
                     scales.put(item, item.home);
-                } else {
+                } else if (!ring.containsAll(item.home)
+                        || nodes.countZones(item.home) < nodes.countZones(windows.get(0))) {
+                    item.gain = Gain.RELIEF;
                     homeless.add(item);
+                } else if (budget.allows(Gain.ORDER)) {
+                    homeless.add(item);
+                } else {
+                    scales.put(item, item.home);
                 }
             }
         }
@@ -107,9 +122,9 @@ public final class Homes {
         return items;
     }
 
-    private static boolean canGoOn(Move move, NodeEligibility nodes, Windows windows, long nowMillis) {
+    private static boolean canGoOn(Move move, NodeEligibility nodes, long nowMillis) {
         return nowMillis - move.steppedAtMillis() < STUCK_MILLIS
-                && windows.indexOf(move.home()) != Windows.NONE
+                && nodes.draft().ring().containsAll(move.home())
                 && nodes.isStaying(move.home().getFirst())
                 && nodes.isOnDuty(move.home().getFirst());
     }
@@ -131,23 +146,24 @@ public final class Homes {
         String leader = window.stream()
                 .min(Comparator.<String, Boolean>comparing(id -> !id.equals(item.leader()))
                         .thenComparing(id -> !nodes.isOnDuty(id))
-                        .thenComparing(newcomers::isOnTrial)
+                        .thenComparing(newcomers::isUntried)
                         .thenComparingLong(scales::led))
                 .orElseThrow();
         return Windows.ledBy(leader, window);
     }
 
-    private void level(
-            NodeEligibility nodes,
-            Windows windows,
-            Scales scales,
-            List<Item> items,
-            boolean isPressed,
-            long nowMillis) {
-        welcome(new Leveller(scales, windows, nodes, newcomers, isPressed), items, nowMillis);
-        Leveller leveller = new Leveller(scales, windows, nodes, newcomers, isPressed);
-        List<String> full = leveller.tooFull();
-        List<String> empty = leveller.tooEmpty();
+    private void level(NodeEligibility nodes, Windows windows, Scales scales, List<Item> items, long nowMillis) {
+        boolean needsAll = newcomers.areNeeded();
+        Gain ofWelcome = needsAll ? Gain.RELIEF : Gain.ORDER;
+        Leveller host = new Leveller(scales, windows, nodes, newcomers, needsAll);
+        host.arrived().forEach(newcomers::settle);
+        plan(ofWelcome, items, () -> welcome(host, items, needsAll, nowMillis));
+
+        Leveller leveller = new Leveller(scales, windows, nodes, newcomers, true);
+        List<String> full = leveller.tooFull().stream()
+                .filter(id -> needsAll ? nodes.isWorthRelieving(id) : nodes.isShortOfRoom(id))
+                .toList();
+        List<String> empty = needsAll ? leveller.tooEmpty() : List.of();
         Map<String, Long> since = Stream.concat(full.stream(), empty.stream())
                 .collect(Collectors.toMap(id -> id, id -> unevenSinceMillis.getOrDefault(id, nowMillis)));
         unevenSinceMillis = since;
@@ -155,20 +171,8 @@ public final class Homes {
         boolean drains = full.stream()
                 .anyMatch(id -> hasLasted(id, nodes.health().cpu(id).saturated() ? 0 : doublings, nowMillis));
         boolean fills = empty.stream().anyMatch(id -> hasLasted(id, doublings, nowMillis));
-        if (isPressed && (drains || fills)) {
-            List<List<String>> before = items.stream().map(item -> item.home).toList();
-            double unevenness = scales.sumOfSquares();
-            if (drains) {
-                leveller.drain();
-            }
-            empty.forEach(leveller::fill);
-            if (unevenness - scales.sumOfSquares() > leveller.leastGain()) {
-                doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
-                drainedAtMillis = nowMillis;
-                unevenSinceMillis = Map.of();
-            } else {
-                restore(scales, items, before);
-            }
+        if (drains || fills) {
+            plan(Gain.RELIEF, items, () -> even(leveller, scales, items, drains, empty, nowMillis));
         }
         Set<String> giving = items.stream()
                 .filter(item -> !item.leader().equals(item.assignment.leader()))
@@ -177,16 +181,53 @@ public final class Homes {
         for (String nodeId : nodes.draft().ring()) {
             if (nodes.health().cpu(nodeId).saturated()
                     && !giving.contains(nodeId)
-                    && (drains || !full.contains(nodeId) || !(isPressed || nodes.isShortOfRoom(nodeId)))
+                    && (drains || !full.contains(nodeId))
                     && (!nodes.movesSparingly() || nodes.isFarBusierThanMost(nodeId))) {
-                leveller.shed(nodeId);
+                Gain gain = !nodes.movesSparingly() || nodes.isShortOfRoom(nodeId) ? Gain.RELIEF : Gain.SPEED;
+                plan(gain, items, () -> leveller.shed(nodeId));
             }
         }
     }
 
-    /** A newcomer for which no partition fits is left to the other plans. One whose last step is still under way waits for that. */
-    private void welcome(Leveller leveller, List<Item> items, long nowMillis) {
-        leveller.arrived().forEach(newcomers::settle);
+    /** Makes the plan only if the budget allows its moves now, since its reason may have passed by the time that it does. */
+    private void plan(Gain gain, List<Item> items, Runnable planning) {
+        if (budget.allowsPlanFor(gain)) {
+            List<List<String>> before = homesOf(items);
+            planning.run();
+            for (int i = 0; i < items.size(); i++) {
+                if (!items.get(i).home.equals(before.get(i))) {
+                    items.get(i).gain = gain;
+                }
+            }
+        }
+    }
+
+    private void even(
+            Leveller leveller, Scales scales, List<Item> items, boolean drains, List<String> empty, long nowMillis) {
+        List<List<String>> before = homesOf(items);
+        double unevenness = scales.sumOfSquares();
+        if (drains) {
+            leveller.drain();
+        }
+        empty.forEach(leveller::fill);
+        if (unevenness - scales.sumOfSquares() > leveller.leastGain()) {
+            doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
+            drainedAtMillis = nowMillis;
+            unevenSinceMillis = Map.of();
+        } else {
+            restore(scales, items, before);
+        }
+    }
+
+    private static List<List<String>> homesOf(List<Item> items) {
+        return items.stream().map(item -> item.home).toList();
+    }
+
+    /**
+     * A newcomer for which no partition fits is left to the other plans. One whose last step is still under way waits for that. One that
+     * is not needed yet begins with a sample.
+     */
+    private void welcome(Leveller leveller, List<Item> items, boolean isNeeded, long nowMillis) {
         if (!newcomers.isStepDue(nowMillis)) {
             return;
         }
@@ -195,12 +236,9 @@ public final class Homes {
                 .map(Item::leader)
                 .collect(Collectors.toSet());
         for (String nodeId : leveller.arriving()) {
-            if (newcomers.isOnTrial(nodeId)) {
-                if (newcomers.takeSample(nodeId, nowMillis)) {
-                    leveller.sample(nodeId);
-                    newcomers.stepped(nowMillis);
-                }
-            } else if (taking.contains(nodeId) || leveller.step(nodeId)) {
+            if (taking.contains(nodeId)
+                    || (!isNeeded && newcomers.isUntried(nodeId) && leveller.sample(nodeId))
+                    || leveller.step(nodeId)) {
                 newcomers.stepped(nowMillis);
             } else {
                 newcomers.settle(nodeId);

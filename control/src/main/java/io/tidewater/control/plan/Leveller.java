@@ -33,6 +33,9 @@ final class Leveller {
     /** A partition displaces only those of at most this share of its weight, so every chain of moves ends. */
     private static final double DISPLACED = 0.75;
 
+    /** A filling copies no partition that shifts less than this share of its best one's weight for each copy. */
+    private static final double WORTH_COPYING = 0.25;
+
     private final Scales scales;
     private final Windows windows;
     private final NodeEligibility nodes;
@@ -96,7 +99,12 @@ final class Leveller {
 
     /** The newcomers that have the CPU for another. */
     List<String> arriving() {
-        return able.stream().filter(newcomers::contains).toList();
+        return able.stream().filter(newcomers::contains).filter(this::hasRoom).toList();
+    }
+
+    /** Moves among full nodes only cost. One that leads next to nothing is full of other work, and still gets some. */
+    private boolean hasRoom(String nodeId) {
+        return !nodes.isFull(nodeId) || 2 * scales.led(nodeId) < share;
     }
 
     /** Gives a newcomer one step toward its share. It returns false if no partition fits there any more. */
@@ -108,9 +116,10 @@ final class Leveller {
 
     /**
      * Gives a newcomer the lightest partition of each table in the window that it heads, unless it leads one of that table already.
-     * Those without rows come last, since they would run little of its code.
+     * Those without rows come last, since they would run little of its code. It returns whether there was one.
      */
-    void sample(String nodeId) {
+    boolean sample(String nodeId) {
+        long before = scales.led(nodeId);
         List<String> window = windows.get(nodes.draft().ring().indexOf(nodeId));
         Set<Long> tableIds = new HashSet<>();
         scales.items(nodeId).forEach(item -> tableIds.add(item.id.tableId()));
@@ -127,6 +136,7 @@ final class Leveller {
                 scales.put(item, window);
             }
         }
+        return scales.led(nodeId) > before;
     }
 
     /** A plan that gains less than moving a twentieth of the level is not worth its pause. */
@@ -134,10 +144,10 @@ final class Leveller {
         return 2 * Math.pow(level / 20.0, 2);
     }
 
-    /** Brings every node down to the goal, as far as the sizes of the partitions allow. */
+    /** Brings every node that gains from it down to the goal, as far as the sizes of the partitions allow. */
     void drain() {
         Queue<Item> lifted = new PriorityQueue<>(Scales.HEAVIEST_FIRST);
-        fit.forEach(nodeId -> liftExcess(nodeId, Long.MAX_VALUE, lifted));
+        fit.stream().filter(nodes::isWorthRelieving).forEach(nodeId -> liftExcess(nodeId, Long.MAX_VALUE, lifted));
         while (!lifted.isEmpty()) {
             Item item = lifted.remove();
             long displaced = (long) (DISPLACED * item.weight);
@@ -169,23 +179,32 @@ final class Leveller {
     /** It takes the first partition that fits its share even if that is more than the limit. */
     private void fill(String nodeId, long limit) {
         long before = scales.led(nodeId);
-        record Offer(Item item, List<String> home, int distance) {}
+        record Offer(Item item, List<String> home, int distance) {
+            double weightPerCopy() {
+                return (double) item.weight / Math.max(1, distance);
+            }
+        }
         List<Offer> offers = fit.stream()
                 .filter(donor -> scales.led(donor) > share)
                 .flatMap(donor -> scales.items(donor).stream())
                 .filter(item -> item.heavy)
                 .flatMap(item -> homesFor(item, nodeId).min(byDistanceOf(item)).stream()
                         .map(home -> new Offer(item, home, Windows.distance(item.assignment.replicas(), home))))
-                .sorted(Comparator.comparingInt(Offer::distance).thenComparing(Offer::item, Scales.HEAVIEST_FIRST))
+                .sorted(Comparator.<Offer, Boolean>comparing(offer -> offer.distance() > 0)
+                        .thenComparingDouble(offer -> -offer.weightPerCopy())
+                        .thenComparing(Offer::item, Scales.HEAVIEST_FIRST))
                 .toList();
+        double best = 0;
         for (Offer offer : offers) {
             Item item = offer.item();
             if ((scales.led(nodeId) == before || scales.led(nodeId) + item.weight <= limit)
                     && scales.led(nodeId) < (offer.distance() == 0 ? share : FILLED * share)
+                    && (offer.distance() == 0 || offer.weightPerCopy() >= WORTH_COPYING * best)
                     && scales.led(nodeId) + item.weight <= GOAL * share
                     && scales.led(item.leader()) - item.weight >= FILLED * share) {
                 scales.lift(item);
                 scales.put(item, offer.home());
+                best = Math.max(best, offer.weightPerCopy());
             }
         }
     }
@@ -209,7 +228,7 @@ final class Leveller {
             long excess = scales.led(nodeId) - goal;
             if (excess > 0 && (item.weight <= 2 * excess || item == items.getLast())) {
                 item.assignment.replicas().stream()
-                        .filter(id -> fit.contains(id) && nodes.health().cpu(id).spare() && !newcomers.isOnTrial(id))
+                        .filter(id -> fit.contains(id) && nodes.health().cpu(id).spare() && !newcomers.isUntried(id))
                         .filter(id -> nodes.hasCpuToTake(id, nodeId) && scales.led(id) + item.weight <= room)
                         .min(Comparator.comparingLong(scales::led))
                         .ifPresent(follower -> {
@@ -246,16 +265,17 @@ final class Leveller {
                 .sum();
     }
 
-    private Optional<List<String>> nearest(Item item, List<List<String>> homes, Predicate<String> hasRoom) {
+    private Optional<List<String>> nearest(Item item, List<List<String>> homes, Predicate<String> fits) {
         return homes.stream()
-                .filter(home -> hasRoom.test(home.getFirst()))
+                .filter(home -> fits.test(home.getFirst()))
                 .min(byDistanceOf(item).thenComparingLong(home -> scales.led(home.getFirst())));
     }
 
-    /** A change of leader counts less than a copied replica. */
+    /** A change of leader counts less than a copied replica. A home without the present leader takes two such changes. */
     private static Comparator<List<String>> byDistanceOf(Item item) {
         return Comparator.<List<String>>comparingInt(home -> Windows.distance(item.assignment.replicas(), home))
-                .thenComparing(home -> !home.getFirst().equals(item.assignment.leader()));
+                .thenComparing(home -> !home.getFirst().equals(item.assignment.leader()))
+                .thenComparing(home -> !home.contains(item.assignment.leader()));
     }
 
     private Stream<List<String>> homesFor(Item item) {
@@ -267,11 +287,14 @@ final class Leveller {
     /** A partition can copy replicas only while all that it has are running. */
     private Stream<List<String>> homesFor(Item item, String leader) {
         List<String> replicas = item.assignment.replicas();
-        if (!leader.equals(item.assignment.leader()) && !nodes.hasCpuToTake(leader, item.assignment.leader())) {
+        if (!leader.equals(item.assignment.leader())
+                && !(hasRoom(leader) && nodes.hasCpuToTake(leader, item.assignment.leader()))) {
             return Stream.empty();
         }
-        return windows.with(leader).stream()
-                .map(windows::get)
+        // Its own replicas need be no window, since the ring may have grown.
+        return Stream.concat(
+                        windows.with(leader).stream().map(windows::get),
+                        Stream.of(item.home).filter(own -> own.contains(leader)))
                 .filter(window -> window.containsAll(item.home)
                         || (mayCopy
                                 && followers.containsAll(window)

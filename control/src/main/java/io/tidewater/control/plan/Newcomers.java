@@ -1,63 +1,61 @@
 package io.tidewater.control.plan;
 
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The nodes that have been off duty or outside the ring, and do not lead their share of the weight yet. Their code for leading may be
  * cold, and cost several times the usual. So they get that share in steps, and must show what each step costs them before the next.
- *
- * <p>In a large cluster with room, every read would wait for a newcomer and none needs its help. So there it is first on
- * <em>trial</em>: it only follows, and then leads a sample of one partition of each table while that code is compiled. See journal/trial-of-a-spare.md.
  */
 final class Newcomers {
     /** Long enough for a node's report of its CPU to show the last step. All newcomers step together, and share the pause. */
     private static final long STEP_MILLIS = 3_000;
 
-    /** Replicas are copied to it for about this long. */
-    private static final long FOLLOWING_MILLIS = 5_000;
+    /** Longer than a round of moves keeps the nodes busy. */
+    private static final long LASTING_MILLIS = 4_000;
 
-    /** A new leader's compilers are busy for about this long. */
-    private static final long SAMPLE_MILLIS = 10_000;
-
-    private final Map<String, Long> joinedAtMillis = new HashMap<>();
-    private final Map<String, Long> sampledAtMillis = new HashMap<>();
-    private Set<String> onTrial = Set.of();
     private final Set<String> nodeIds = new HashSet<>();
+    private final Set<String> untried = new HashSet<>();
+    private boolean needed;
+    private long calmAtMillis;
     private long nextStepAtMillis = Long.MIN_VALUE;
 
-    void note(NodeEligibility nodes) {
+    Newcomers(long nowMillis) {
+        calmAtMillis = nowMillis;
+    }
+
+    void note(NodeEligibility nodes, long nowMillis) {
         Set<String> ring = Set.copyOf(nodes.draft().ring());
         nodeIds.retainAll(nodes.draft().members().keySet());
         nodes.draft().members().keySet().stream()
                 .filter(id -> !ring.contains(id) || !nodes.isOnDuty(id))
                 .forEach(nodeIds::add);
+        List<String> settled = ring.stream().filter(id -> !contains(id)).toList();
+        if (!NodeEligibility.areMany(settled, nodes::isWorthRelieving)) {
+            calmAtMillis = nowMillis;
+        }
+        needed = !nodes.movesSparingly()
+                || calmAtMillis + LASTING_MILLIS <= nowMillis
+                || (needed && ring.stream().anyMatch(id -> contains(id) && nodes.isOnDuty(id)));
+        untried.clear();
+        if (nodes.movesSparingly()) {
+            untried.addAll(nodeIds);
+            Map<String, Integer> led = Failover.countLeaderships(nodes.draft());
+            untried.removeIf(
+                    id -> led.getOrDefault(id, 0) > nodes.draft().tables().size());
+        }
     }
 
-    /** Starts and ends the trials. */
-    void reviewTrials(NodeEligibility nodes, boolean isPressed, long nowMillis) {
-        Set<String> joined = nodes.draft().ring().stream()
-                .filter(id -> nodeIds.contains(id) && nodes.isOnDuty(id))
-                .collect(Collectors.toSet());
-        joinedAtMillis.keySet().retainAll(joined);
-        sampledAtMillis.keySet().retainAll(joined);
-        joined.forEach(id -> joinedAtMillis.putIfAbsent(id, nowMillis));
-        onTrial = joined.stream()
-                .filter(id -> !isPressed && nowMillis - sampledAtMillis.getOrDefault(id, nowMillis) < SAMPLE_MILLIS)
-                .collect(Collectors.toSet());
+    /** Whether it is a large cluster's newcomer that leads no more than a sample yet. Every read would wait for its compilers. */
+    boolean isUntried(String nodeId) {
+        return untried.contains(nodeId);
     }
 
-    boolean isOnTrial(String nodeId) {
-        return onTrial.contains(nodeId) && nodeIds.contains(nodeId);
-    }
-
-    /** Returns true once in a trial. */
-    boolean takeSample(String nodeId, long nowMillis) {
-        return nowMillis - joinedAtMillis.getOrDefault(nodeId, nowMillis) >= FOLLOWING_MILLIS
-                && sampledAtMillis.putIfAbsent(nodeId, nowMillis) == null;
+    /** Whether the ring has a use for every node. Once it has, that holds until the newcomers have their share. */
+    boolean areNeeded() {
+        return needed;
     }
 
     boolean contains(String nodeId) {
@@ -66,6 +64,7 @@ final class Newcomers {
 
     void settle(String nodeId) {
         nodeIds.remove(nodeId);
+        untried.remove(nodeId);
     }
 
     boolean isStepDue(long nowMillis) {

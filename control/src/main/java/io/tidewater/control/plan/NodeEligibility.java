@@ -17,6 +17,9 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
     /** What a robbed machine's load has beyond its work, with stolen time counted twice. */
     private static final int ROBBED_PERCENT = 30;
 
+    /** A full machine on which the log's work gets less than this is compiling, is robbed by its host, or is full of reads. */
+    private static final int OWN_WORK_PERCENT = 60;
+
     boolean isRunning(Member member) {
         return member.state().isRunning() && health.isAnswering(member.id());
     }
@@ -54,11 +57,35 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
         return percents.isEmpty() ? 0 : percents.get(percents.size() / 2);
     }
 
+    /** Whether a quarter of the nodes meet the condition. Fewer would mean skewed load, which more nodes do not fix. */
+    static boolean areMany(List<String> nodeIds, Predicate<String> condition) {
+        return !nodeIds.isEmpty() && 4 * nodeIds.stream().filter(condition).count() >= nodeIds.size();
+    }
+
+    /** Whether its machine has no CPU to spare, and mostly because of its own work. */
+    boolean isFull(String nodeId) {
+        return health.cpu(nodeId).percent() > CpuLoad.SPARE_PERCENT
+                && health.usage(nodeId).cpuPercent() > OWN_WORK_PERCENT;
+    }
+
+    boolean isRingFull() {
+        return areMany(draft.ring(), this::isFull);
+    }
+
+    boolean isShortOfDisk(String nodeId) {
+        return health.usage(nodeId).backlogPercent() > Autoscaler.FULL_BACKLOG_PERCENT;
+    }
+
     /** Whether its own work leaves it too little CPU or disk for a neighbour's partitions. */
     boolean isShortOfRoom(String nodeId) {
-        NodeUtilization usage = health.usage(nodeId);
-        return usage.cpuPercent() > Autoscaler.BUSY_LOG_PERCENT
-                || usage.backlogPercent() > Autoscaler.FULL_BACKLOG_PERCENT;
+        return health.usage(nodeId).cpuPercent() > Autoscaler.BUSY_LOG_PERCENT
+                || isFull(nodeId)
+                || isShortOfDisk(nodeId);
+    }
+
+    /** Whether it gains from leading less. In a large cluster, a node that is mostly idle does no harm with three times its share. */
+    boolean isWorthRelieving(String nodeId) {
+        return !movesSparingly() || health.usage(nodeId).cpuPercent() > CpuLoad.BUSY_PERCENT || isShortOfDisk(nodeId);
     }
 
     boolean isFarBusierThanMost(String nodeId) {

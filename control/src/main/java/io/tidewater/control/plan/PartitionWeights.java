@@ -141,6 +141,20 @@ public final class PartitionWeights {
         return startedWithoutTables || nowMillis - startedAtMillis >= REPORTED_MILLIS || heardFrom.containsAll(ring);
     }
 
+    long totalRowsPerSecond() {
+        return totalRowsPerSecond;
+    }
+
+    /** Whether the ring's load is worth a pause. */
+    boolean haveWeight() {
+        return totalRowsPerSecond >= NEGLIGIBLE_ROWS_PER_SECOND * ringSize;
+    }
+
+    /** Whether it has a fair part of the rows, however few those are. Rows can be dear enough to fill a node all the same. */
+    boolean carriesLoad(long tableId, int partition) {
+        return of(tableId, partition) >= LIGHT_SHARE * totalRowsPerSecond / partitions;
+    }
+
     long of(long tableId, int partition) {
         Table table = tables.get(tableId);
         return table == null ? 0 : table.rowsPerSecond[partition];

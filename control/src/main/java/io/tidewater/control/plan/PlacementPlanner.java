@@ -20,11 +20,10 @@ import java.util.stream.Stream;
 public final class PlacementPlanner {
     public static final int REPLICAS = Ring.REPLICAS;
 
-    private static final long SPARING_REST_MILLIS = 4_000;
-
     public enum Spread {
         EVEN,
-        LEADERS_AWAY,
+        /** Only leaders are away, or replicas whose moves the budget puts off. */
+        WAITING,
         REPLICAS_AWAY
     }
 
@@ -58,6 +57,10 @@ public final class PlacementPlanner {
                 weakNodes.noteReplaced(nowMillis);
             }
         }
+    }
+
+    public void beginRound(MoveBudget budget, long nowMillis) {
+        budget.beginRound(nodes, nowMillis);
     }
 
     /** Chooses the readers, the hubs and the owners of shards. Unless it {@code isRound}, it only replaces those that have gone. */
@@ -121,17 +124,12 @@ public final class PlacementPlanner {
     }
 
     /** Takes one bounded round of steps toward the partitions' homes. It returns how far they were. */
-    public Spread balance(Homes homes, boolean isResting, long nowMillis) {
+    public Spread balance(Homes homes, long nowMillis) {
         if (draft.ring().isEmpty()) {
             return Spread.EVEN;
         }
-        boolean movesLight = !isResting && nodes.health().weights().areKnown(draft.ring(), nowMillis);
-        return new Balancer(draft, nodes, homes.newcomers()).run(homes.decided(), movesLight);
-    }
-
-    /** How long to collect leaderships that can return to their preferred node, so that their moves share one pause. */
-    public long restMillis() {
-        return nodes.movesSparingly() ? SPARING_REST_MILLIS : 0;
+        boolean movesLight = nodes.health().weights().areKnown(draft.ring(), nowMillis);
+        return new Balancer(draft, nodes, homes.newcomers(), homes.budget()).run(homes.decided(), movesLight);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.tidewater.control.plan;
 
+import io.tidewater.control.plan.MoveBudget.Gain;
 import io.tidewater.control.state.StateDraft;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.MirrorUsage;
@@ -35,9 +36,11 @@ public final class ReadRoles {
     private static final long PLANNED_MOVE_MILLIS = 15_000;
 
     private final Autoscaler autoscaler;
+    private final MoveBudget budget;
     private long movedAtMillis;
 
-    public ReadRoles(Autoscaler autoscaler, long nowMillis) {
+    public ReadRoles(Autoscaler autoscaler, MoveBudget budget, long nowMillis) {
+        this.budget = budget;
         this.autoscaler = autoscaler;
         this.movedAtMillis = nowMillis;
     }
@@ -71,7 +74,7 @@ public final class ReadRoles {
         boolean isSettled = isRound
                 && nowMillis - movedAtMillis >= REPORTED_MILLIS
                 && all(nodes, readers, usage -> !usage.loading());
-        boolean mayMove = isSettled && nowMillis - movedAtMillis >= PLANNED_MOVE_MILLIS;
+        boolean mayMove = isSettled && nowMillis - movedAtMillis >= PLANNED_MOVE_MILLIS && budget.allows(Gain.ORDER);
         if (all(nodes, readers, usage -> usage.tables().isEmpty())) {
             // Nothing is read, as while a cluster starts, so moves cost nothing.
             while (readers.improve() || hubs.improve() || hubs.shrinkToward(hubCount)) {
@@ -80,6 +83,9 @@ public final class ReadRoles {
         }
         boolean hasSwapped = mayMove && (hubs.shrinkToward(hubCount) || hubs.improve() || readers.improve());
 
+        if (hasSwapped) {
+            budget.spend(Gain.ORDER, MoveBudget.COPY_PRICE);
+        }
         ShardPlanner shards = new ShardPlanner(nodes, readers);
         shards.adoptOrphans();
         if (draft.members().size() > UNDIVIDED_UP_TO && shards.split()) {

@@ -2,6 +2,7 @@ package io.tidewater.control.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.control.plan.MoveBudget.Gain;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ final class Scales {
         final long weight;
         final boolean heavy;
         List<String> home;
+
+        /** What going there gains. */
+        Gain gain = Gain.ORDER;
 
         Item(PartitionId id, Assignment assignment, long weight, boolean heavy) {
             this.id = id;

@@ -98,7 +98,8 @@ final class ShardPlanner {
         boolean any = false;
         for (Table table : tables.values()) {
             int count = Math.max(1, table.owners.size());
-            boolean hasOutgrown = table.owners.isEmpty()
+            // New shards are loaded from the leaders, so while those are full a table waits until it must be divided.
+            boolean hasOutgrown = (table.owners.isEmpty() && !nodes.isRingFull())
                     || table.bytes() > count * LARGEST_SHARD * usualBudgetBytes
                     || table.readsPerSecond > 2 * count * READS_PER_SHARD;
             if (hasOutgrown && table.formerOwners.isEmpty() && wantedCount(table) > count && isAffordable(table)) {

@@ -19,6 +19,9 @@ final class TargetPlacement {
 
     private static final int NONE = Windows.NONE;
 
+    /** Under a load, a window keeps this part of its share more before any is copied away. */
+    private static final double SLACK = 0.5;
+
     /** The claims on windows by one table. */
     private final class Claims {
         final StateDraft.Table table;
@@ -54,11 +57,15 @@ final class TargetPlacement {
     }
 
     private final Windows windows;
-    private final Map<PartitionId, List<String>> weighed;
+    private final Map<PartitionId, Scales.Item> weighed;
     private final int[] extras;
     private final List<Claims> claims;
 
-    TargetPlacement(Collection<StateDraft.Table> tables, Windows windows, Map<PartitionId, List<String>> weighed) {
+    TargetPlacement(
+            Collection<StateDraft.Table> tables,
+            Windows windows,
+            Map<PartitionId, Scales.Item> weighed,
+            boolean isLoaded) {
         this.windows = windows;
         extras = new int[windows.size()];
         this.weighed = weighed;
@@ -71,6 +78,9 @@ final class TargetPlacement {
             for (int fit = PERFECT_FIT; fit >= 0; fit--) {
                 for (Claims table : claims) {
                     claimAll(table, fit, extrasAllowed);
+                    if (isLoaded && fit == PERFECT_FIT - 1) {
+                        keepSurplus(table);
+                    }
                 }
             }
         }
@@ -79,15 +89,29 @@ final class TargetPlacement {
     /** The window for a partition of the table at this index. */
     List<String> of(int tableIndex, int partition) {
         Claims table = claims.get(tableIndex);
-        return weighed.getOrDefault(table.idOf(partition), windows.get(table.homes[partition]));
+        Scales.Item item = weighed.get(table.idOf(partition));
+        return item == null ? windows.get(table.homes[partition]) : item.home;
     }
 
     /** They count toward a window's share, and may pass it. */
     private void claimWeighed(Claims table) {
         for (int partition = 0; partition < table.homes.length; partition++) {
-            List<String> home = weighed.get(table.idOf(partition));
-            int window = home == null ? NONE : windows.indexOf(home);
+            Scales.Item item = weighed.get(table.idOf(partition));
+            int window = item == null ? NONE : windows.indexOf(item.home);
             if (window != NONE) {
+                table.claim(partition, window);
+            }
+        }
+    }
+
+    private void keepSurplus(Claims table) {
+        int[] kept = new int[windows.size()];
+        for (int partition = 0; partition < table.homes.length; partition++) {
+            Assignment assignment = table.table.get(partition);
+            int window = table.homes[partition] == NONE
+                    ? windows.indexOf(Windows.ledBy(assignment.leader(), assignment.replicas()))
+                    : NONE;
+            if (window != NONE && kept[window]++ <= SLACK * table.share) {
                 table.claim(partition, window);
             }
         }

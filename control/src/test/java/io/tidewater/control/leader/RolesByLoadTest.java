@@ -207,6 +207,41 @@ class RolesByLoadTest {
     }
 
     @Test
+    void readersThatAreBusyLoadingMirrorsOrBesideAFullRingDoNotDouble() {
+        start(27);
+        press(reads().readers(), 80, 0);
+        MirrorUsage loading = new MirrorUsage(BUDGET_BYTES, 0, 0, true, List.of());
+        reads().readers().forEach(id -> cluster.nodes.get(id).link.setMirrors(loading));
+        cluster.run(20_000);
+        assertThat(reads().readers()).hasSize(3);
+
+        fillAQuarterOfTheRing(100);
+        reads().readers().forEach(id -> cluster.nodes.get(id).link.setMirrors(MirrorUsage.NONE));
+        cluster.run(20_000);
+        assertThat(reads().readers()).hasSize(3);
+
+        fillAQuarterOfTheRing(0);
+        cluster.runUntil("they double", 3_000, () -> reads().readers().size() == 6);
+    }
+
+    @Test
+    void besideAFullRingATableIsDividedOnlyOnceItMustBe() {
+        start(18);
+        fillAQuarterOfTheRing(100);
+        read(5, 400, 100);
+        assertThat(reads().tables()).isEmpty();
+
+        read(5, 700, 100);
+        assertThat(shards().owners()).hasSize(4);
+    }
+
+    private void fillAQuarterOfTheRing(int percent) {
+        List<String> quarter = ring().subList(0, Math.ceilDiv(ring().size(), 4));
+        press(quarter, Math.min(percent, 65), 0);
+        quarter.forEach(id -> cluster.nodes.get(id).link.setCpuPercent(Math.min(percent, 90)));
+    }
+
+    @Test
     void aTableIsDividedByItsBytesIfItsReadsPayForTheReaders() {
         start(36);
 

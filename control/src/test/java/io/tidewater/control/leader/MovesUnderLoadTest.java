@@ -1,0 +1,123 @@
+package io.tidewater.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The controller on machines whose moves have {@link MoveCosts}, and which take fewer rows when they are full. */
+class MovesUnderLoadTest {
+    private Simulation cluster;
+    private Traffic traffic;
+
+    @ParameterizedTest(name = "{0} nodes, {1} rows a second")
+    @CsvSource({"15, 4.6e6, 15", "36, 6e6, 24", "300, 30e6, 120"})
+    void aRingThatGrowsUnderASurgeTakesMoreThanOneThatStandsStill(int size, double rows, int grown) {
+        start(size).burst(rows, "").run(1);
+        double still = traffic.shareTaken(1);
+
+        traffic.run(59);
+        double first = traffic.shareTaken(60);
+        int epochs = traffic.epochs;
+        int firstSize = cluster.state().ring().size();
+        traffic.run(60);
+
+        describe("still %.2f, first minute %.2f with %d epochs".formatted(still, first, epochs));
+        assertThat(first).isGreaterThan(still);
+        assertThat(firstSize).as("it grew once").isEqualTo(grown);
+        assertThat(traffic.shareTaken(30)).isGreaterThan(still + (1 - still) / 2);
+    }
+
+    @Test
+    void aLastingLoadOnEveryPartitionGetsAllTheNodesThatItNeeds() {
+        start(48).add(2, "producer", 20_000, 10e6, 0).run(1);
+        double still = traffic.shareTaken(1);
+
+        traffic.run(59);
+        assertThat(traffic.shareTaken(60)).isGreaterThan(still);
+        traffic.run(75);
+
+        describe("even");
+        assertThat(traffic.shareTaken(20)).isGreaterThan(0.97);
+    }
+
+    @Test
+    void aFullRingStopsMovingWhileItTakesFewerRows() {
+        start(15).add(2, "producer", 20_000, 6e6, 0);
+        while (traffic.epochs == 0) {
+            assertThat(cluster.nowMillis()).isLessThan(60_000);
+            traffic.run(1);
+        }
+        cluster.nodes.keySet().forEach(id -> traffic.costs.put(id, 2.5));
+        traffic.run(7);
+        int epochs = traffic.epochs;
+
+        traffic.run(15);
+        assertThat(traffic.epochs).isEqualTo(epochs);
+        traffic.costs.clear();
+        traffic.run(15);
+        assertThat(traffic.epochs).isGreaterThan(epochs);
+    }
+
+    @Test
+    void nothingMovesAmongNodesThatAreAllFull() {
+        start(6).burst(6e6, "").run(60);
+
+        describe("full");
+        assertThat(traffic.epochs).isZero();
+    }
+
+    @Test
+    void hostsThatRobInSpellsCauseFewRounds() {
+        start(300).burst(4e6, "");
+        Random hosts = new Random(1);
+        List<String> ring = cluster.state().ring();
+        for (int spell = 0; spell < 30; spell++) {
+            // Three machines are robbed at any time, for 30 s each.
+            traffic.stolenPercent.keySet().removeIf(_ -> hosts.nextInt(3) == 0);
+            traffic.stolenPercent.put(ring.get(hosts.nextInt(ring.size())), hosts.nextInt(10, 100));
+            traffic.run(10);
+        }
+
+        describe("robbed");
+        assertThat(traffic.secondsWithMoves).isLessThanOrEqualTo(20);
+    }
+
+    @Test
+    void aZoneThatReturnsTakesItsLeadershipsBackInAFewRounds() {
+        // The model's machines are then as busy as real ones under the whole burst.
+        start(300).burst(2e6, "").run(10);
+        List<String> zone =
+                IntStream.range(0, 100).mapToObj(i -> "n" + (3 * i + 1)).toList();
+        zone.forEach(cluster::kill);
+        traffic.run(10);
+        int rounds = traffic.secondsWithMoves;
+
+        zone.forEach(id -> cluster.start(id, "z1", true));
+        for (String id : zone) {
+            cluster.nodes.get(id).link.setCold(false);
+            traffic.run(1);
+        }
+        traffic.run(260);
+
+        describe("zone");
+        assertThat(traffic.secondsWithMoves - rounds).isLessThanOrEqualTo(7);
+        assertThat(traffic.led()).hasSize(60);
+    }
+
+    private void describe(String scene) {
+        System.out.printf(
+                ">> %s; %d log nodes, %d epochs in %d rounds, %.2f of the rows at the end%n",
+                scene, cluster.state().ring().size(), traffic.epochs, traffic.secondsWithMoves, traffic.shareTaken(20));
+    }
+
+    private Traffic start(int size) {
+        cluster = RolesByLoadTest.withDefaults(size, 256, 2_000);
+        traffic = new Traffic(cluster).chargeForMoves();
+        return traffic;
+    }
+}
