@@ -144,7 +144,14 @@ public final class Derivation implements CatchUp.Listener, HandoffPoller.Stage, 
         PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
         HistoricalRows history = new HistoricalRows(kind, maker, parts);
         this.catchUp = new CatchUp(state, maker, history, kind, this);
-        this.live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
+        this.live = new LiveBuilder(
+                marks,
+                state,
+                maker,
+                catchUp,
+                piece -> append(piece, false),
+                this::noteGaps,
+                kind.limits().tailRows() / ReadWaits.FREE_TAIL_DIVISOR);
         this.maintenance = new PieceMaintenance(id, kind, shared, state, maker, history, this::commit);
         this.slicing = workers.slicing;
         this.sliceMaker = new SliceMaker(kind, maker, shared, () -> isClosed);

@@ -257,6 +257,13 @@ public final class DerivationState {
         return slice.build().intersect(vacant);
     }
 
+    /** Whether the last mark was of the same epochs. Otherwise some rows up to this one are a gap, and in no slice. */
+    synchronized boolean hasPassedEpochsOf(long[] mark) {
+        return mark.length == passed.length
+                && IntStream.range(0, mark.length)
+                        .allMatch(at -> Position.epoch(mark[at]) == Position.epoch(passed[at]));
+    }
+
     /** Returns whether there are gaps. */
     synchronized boolean pass(long[] mark) {
         passed = mark.length == reached.length ? mark : everywhere(-1);

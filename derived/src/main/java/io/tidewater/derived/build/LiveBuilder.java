@@ -18,13 +18,18 @@ final class LiveBuilder implements Task.Step {
     private final Consumer<Piece> append;
     private final Runnable onGaps;
 
+    /** So many that a read whose cut lies among them can take them for itself. */
+    private final long fewRows;
+
     LiveBuilder(
             StepTargets marks,
             DerivationState state,
             PieceMaker maker,
             CatchUp catchUp,
             Consumer<Piece> append,
-            Runnable onGaps) {
+            Runnable onGaps,
+            long fewRows) {
+        this.fewRows = fewRows;
         this.marks = marks;
         this.state = state;
         this.maker = maker;
@@ -46,6 +51,7 @@ final class LiveBuilder implements Task.Step {
     }
 
     private long step() throws IOException {
+        marks.joinOldest(later -> state.hasPassedEpochsOf(later) && rowsUpTo(later) <= fewRows);
         long[] mark = marks.oldest();
         if (mark == null) {
             return Task.SLEEP;

@@ -16,7 +16,7 @@ public final class ReadWaits {
     private static final long BRIEF_MILLIS = 500;
 
     /** A read needs no turn for this share of the hot rows that it may take. */
-    private static final int FREE_TAIL_DIVISOR = 16;
+    static final int FREE_TAIL_DIVISOR = 16;
 
     /** A search leaves rows to the stage if that would take longer than this for them. */
     private static final long DEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(25);

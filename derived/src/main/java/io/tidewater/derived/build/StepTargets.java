@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +25,14 @@ final class StepTargets {
     /** How long a read waits for a mark that is due. */
     private static final long NEXT_MARK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Mark(long[] positions, long atNanos) {}
+    private record Mark(long[] positions, long number, long atNanos) {}
 
     private record Fill(double share, long untilNanos) {}
 
     private final Deque<Mark> marks = new ArrayDeque<>();
     private final StepPace pace = new StepPace();
     private final long stuckNanos;
+    private long added;
     private long passed;
     private long progressNanos;
     private volatile Fill fill = new Fill(0, 0);
@@ -46,11 +48,28 @@ final class StepTargets {
         } else if (marks.size() == MAX_MARKS) {
             marks.removeLast();
         }
-        marks.add(new Mark(replicated, System.nanoTime()));
+        marks.add(new Mark(replicated, ++added, System.nanoTime()));
     }
 
     synchronized long @Nullable [] oldest() {
         return marks.isEmpty() ? null : marks.getFirst().positions;
+    }
+
+    /**
+     * Joins the oldest marks while one step to the last of them is small. Otherwise a stage whose steps take longer than their
+     * interval, however few their rows, would never catch up.
+     */
+    synchronized void joinOldest(Predicate<long[]> isSmallStep) {
+        while (marks.size() > 1) {
+            Mark oldest = marks.removeFirst();
+            Mark next = marks.getFirst();
+            if (!isSmallStep.test(next.positions)) {
+                marks.addFirst(oldest);
+                return;
+            }
+            marks.removeFirst();
+            marks.addFirst(new Mark(next.positions, next.number, oldest.atNanos));
+        }
     }
 
     synchronized int size() {
@@ -101,15 +120,14 @@ final class StepTargets {
     }
 
     synchronized void passOldest() {
-        marks.removeFirst();
-        passed++;
+        passed = marks.removeFirst().number;
         progressNanos = System.nanoTime();
         notifyAll();
     }
 
     /** Returns when all marks so far but the newest have been passed, when the stage is stuck, or at the deadline. */
     synchronized void awaitAllButNewest(Deadline deadline) throws InterruptedException {
-        for (long wanted = passed + marks.size() - 1; passed < wanted; ) {
+        for (long wanted = added - 1; passed < wanted; ) {
             long now = System.nanoTime();
             long leftNanos = Math.min(deadline.nanos() - now, progressNanos + stuckNanos - now);
             if (leftNanos <= 0) {

@@ -66,6 +66,15 @@ class StepTargetsTest {
     }
 
     @Test
+    void smallStepsThatAreOverdueBecomeOne() {
+        StepTargets marks = withThree(0);
+        marks.joinOldest(mark -> mark[0] <= 2);
+        assertThat(marks.oldest()).containsExactly(2);
+        marks.passOldest();
+        assertThat(marks.oldest()).containsExactly(3);
+    }
+
+    @Test
     void aLongBacklogKeepsFewMarksAndEndsAtTheNewest() {
         StepTargets marks = new StepTargets(0);
         LongStream.rangeClosed(1, 10_000).forEach(position -> marks.add(new long[] {position}));

@@ -36,7 +36,7 @@ final class WriteAdmission {
     private static final long MIN_HINT_MILLIS = 20;
     private static final long MAX_HINT_MILLIS = 5_000;
 
-    /** Well under the work that a stage has when it refuses, so that it never runs out. */
+    /** Well under the work that a stage has when it begins to refuse, so that it never runs out. It grows with that. */
     private static final long STAGE_HINT_MILLIS = 500;
 
     private enum Cause {
@@ -117,7 +117,7 @@ final class WriteAdmission {
                 return refuse(Cause.COMPACTION, MAX_HINT_MILLIS);
             }
             if (table.stageFill > allowed) {
-                return refuse(Cause.STAGE, STAGE_HINT_MILLIS);
+                return refuse(Cause.STAGE, (long) (STAGE_HINT_MILLIS * (1 + 10 * (table.stageFill - SHARED))));
             }
             if (unreplicated > allowed) {
                 return refuse(Cause.REPLICATION, 2 * MIN_HINT_MILLIS);
