@@ -13,7 +13,7 @@ Statements, large INSERTs and transactions each decided for themselves whether "
 | Filters alone | A join or a function gives no filter, so any edit would be a conflict. They now only pick the conditions to try |
 | Run each of those again | A batch by a decimal key has no filters, and [held the turn for a minute](bugs/commit-ran-a-whole-batch-again.md). They are now tried together, on the added rows |
 
-**What it does not order.** Edits of different tables, a transaction's SELECTs and its statements without rows, and an INSERT of up to 32 MiB without a producer, which is a batch.
+**What it does not order.** Edits of different tables, a transaction's SELECTs and its statements without rows, and an INSERT of up to 32 MiB without a producer, which is a batch and has [a narrower rule](bugs/small-insert-wrote-back-a-row.md).
 With a version column, a row that is streamed at the same version between a DELETE's last look and its commit can be read for a moment, and is then hidden, as if it had come just after the DELETE. Streams never wait, so that moment cannot be closed.
 
 **The test.** `SerialEditsTest` stops a statement, a transaction or an ERASE after its read, runs one or two other changes, and compares rows and counts with a model in each possible order.

@@ -73,6 +73,12 @@ class SerialEditsTest {
 
     private static final AtomicInteger NOTES = new AtomicInteger();
 
+    /** Runs once, when a statement has chosen its cut and is about to read. */
+    private static final AtomicReference<@Nullable Runnable> BEFORE_READ = new AtomicReference<>();
+
+    /** Runs once, before a statement joins a queue, as an edit that is ahead of it there does. */
+    private static final AtomicReference<@Nullable Runnable> BEFORE_TURN = new AtomicReference<>();
+
     @TempDir
     private static Path directory;
 
@@ -127,7 +133,9 @@ class SerialEditsTest {
                         return StandIn.overridden(
                                 Catalog.class,
                                 real,
-                                Map.of("edits", (_, _) -> withoutTurns(real.edits()), "isStoreDown", (_, call) -> {
+                                Map.of("edits", (_, _) -> withoutTurns(real.edits()), "pin", (_, call) -> {
+ if (BEFORE_READ.get() != null && isWithin(frame -> frame.getClassName().endsWith(".Inserts"))) { runOnce(BEFORE_READ); }
+ return call.get(); }, "isStoreDown", (_, call) -> {
                                     if (isWithin(frame -> frame.getMethodName().equals("awaitDurable"))) {
                                         reach(Stop.BEFORE_ITS_COMMIT);
                                     }
@@ -153,6 +161,7 @@ class SerialEditsTest {
                 Map.of(
                         "takeTurn",
                         (_, call) -> {
+                            runOnce(BEFORE_TURN);
                             EditStore.Turn turn = (EditStore.Turn) call.get();
                             if (PAUSE.get() != null) {
                                 turn.start().thenRun(turn::close);
@@ -169,6 +178,13 @@ class SerialEditsTest {
                             reach(Stop.BEFORE_ITS_FILES);
                             return call.get();
                         }));
+    }
+
+    private static void runOnce(AtomicReference<@Nullable Runnable> hook) {
+        Runnable action = hook.getAndSet(null);
+        if (action != null) {
+            CompletableFuture.runAsync(action, Thread::startVirtualThread).join();
+        }
     }
 
     private static void reach(Stop stop) {
@@ -386,6 +402,73 @@ class SerialEditsTest {
         around(Stop.BEFORE_ITS_FILES, once(copy), () -> cluster.sql(1, streamed))
                 .ok();
         assertThat(rows("SELECT id, a FROM copied WHERE r = 0")).containsExactly("[1,500]", "[2,23]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            back_deleted | true | DELETE FROM $t WHERE id = 1 | [2,12]
+            back_updated | true | UPDATE $t SET a = 100 WHERE id = 1 | [1,110] [2,12]
+            back_erased | true | ERASE FROM $t WHERE id = 1 | [2,12]
+            back_queued | false | DELETE FROM $t WHERE id = 1 | [2,12]
+            """)
+    void aSmallInsertWritesBackNoRowThatAnEditHasChanged(String table, boolean isFirst, String edit, String left) {
+        createPair(table);
+        if (!isFirst) {
+            cluster.sql(1, "DELETE FROM %s WHERE id = 3".formatted(table));
+        }
+        (isFirst ? BEFORE_READ : BEFORE_TURN).set(() -> cluster.sql(1, edit.replace("$t", table)));
+
+        cluster.sql(0, "INSERT INTO %1$s SELECT id, a + 10 FROM %1$s WHERE id < 3".formatted(table));
+
+        assertThat((isFirst ? BEFORE_READ : BEFORE_TURN).getAndSet(null)).isNull();
+        assertThat(rows("FROM %s WHERE id < 3".formatted(table))).containsExactly(left.split(" "));
+    }
+
+    @Test
+    void aSmallInsertOfNewKeysOrFromAnotherTableTakesNoTurn() {
+        createPair("unqueued");
+        createPair("unqueued_source");
+        cluster.sql(1, "DELETE FROM unqueued WHERE id = 3");
+        BEFORE_TURN.set(() -> {});
+
+        cluster.sql(0, "INSERT INTO unqueued SELECT id + 10, a FROM unqueued");
+        cluster.sql(0, "INSERT INTO unqueued FROM unqueued_source");
+
+        assertThat(BEFORE_TURN.getAndSet(null)).isNotNull();
+        assertThat(rows("FROM unqueued")).hasSize(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            held_deleted | $t | DELETE FROM $t WHERE id = 1 | true
+            held_updated | $t | UPDATE $t SET a = 100 WHERE id = 1 | true
+            held_erased | $t_source | ERASE FROM $t_source WHERE id = 1 | true
+            held_beside | $t | DELETE FROM $t WHERE id = 3 | false
+            held_source | $t_source | DELETE FROM $t_source WHERE id = 1 | false
+            """)
+    void aTransactionWritesBackNoRowThatAnEditHasChanged(String table, String source, String edit, boolean fails)
+            throws SQLException {
+        createPair(table);
+        createPair(table + "_source");
+        try (Connection connection = begin();
+                Statement statement = connection.createStatement()) {
+            statement.execute("INSERT INTO $t SELECT id, a + 10 FROM %s WHERE abs(id) < 3"
+                    .formatted(source)
+                    .replace("$t", table));
+            cluster.sql(1, edit.replace("$t", table));
+
+            if (fails) {
+                assertState("40001", connection::commit);
+            } else {
+                connection.commit();
+            }
+        }
+        assertThat(rows("SELECT a FROM %s WHERE id = 2".formatted(table))).containsExactly(fails ? "[2]" : "[12]");
+    }
+
+    private static void createPair(String table) {
+        cluster.createTable(0, table + " (id INT PRIMARY KEY, a INT) WITH (partitions = 1)");
+        cluster.sql(0, "INSERT INTO %s VALUES (1, 1), (2, 2), (3, 3)".formatted(table));
     }
 
     @Test

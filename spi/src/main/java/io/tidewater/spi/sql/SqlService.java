@@ -1,5 +1,8 @@
 package io.tidewater.spi.sql;
 
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.Cut;
+import java.util.stream.Stream;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
@@ -29,7 +32,29 @@ public interface SqlService {
     record Description(List<ResultColumn> parameters, List<ResultColumn> columns) {}
 
     /** What an INSERT would write, and the cut at which it has read. */
-    record Insertion(TableDefinition table, ColumnBatch rows, Token cut) {}
+    record Insertion(TableDefinition table, ColumnBatch rows, Token cut, Copied copied) {}
+
+    /**
+     * What inserted rows rest on.
+     *
+     * @param sources the tables that were read, as they were before
+     * @param own the cut at which the rows' own table was read, if that has a primary key
+     */
+    record Copied(List<TableDefinition> sources, @Nullable Cut own) {
+        public static final Copied NOTHING = new Copied(List.of(), null);
+
+        /** For a caller that has asked for earlier rows, and so means to write them back. */
+        public Copied onPurpose() {
+            return new Copied(sources, null);
+        }
+
+        /** It keeps the earlier reading of each table. */
+        public Copied andThen(Copied later) {
+            Stream<TableDefinition> others = later.sources.stream()
+                    .filter(table -> sources.stream().noneMatch(known -> known.id() == table.id()));
+            return new Copied(Stream.concat(sources.stream(), others).toList(), own == null ? later.own : own);
+        }
+    }
 
     /** The DELETEs of one transaction, which commit as one edit. One thread uses it, and closes it. */
     interface HeldEdits extends AutoCloseable {
@@ -79,6 +104,10 @@ public interface SqlService {
 
     /** Computes an INSERT's rows, and leaves it to the caller to write them. */
     Insertion evaluate(QueryRequest insert, Access access, CompletableFuture<?> cancel);
+
+    /** Writes such rows, unless that could bring back what an ERASE or an edit has taken since they were read. It is then empty. */
+    Optional<WriteAck> writeCopies(
+            TableDefinition table, ColumnBatch rows, Copied copied, QueryRequest commit, Access access, CompletableFuture<?> cancel);
 
     /** Finds a statement's types without running it. The tables that it reads have the columns of its {@code at} cut, if it has one. */
     Description describe(QueryRequest request, Access access);

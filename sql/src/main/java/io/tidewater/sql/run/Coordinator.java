@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -77,6 +78,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private final SystemTables systemTables;
     private final Selects selects;
     private final Inserts inserts;
+    private final SmallInserts smallInserts;
     private final LargeInserts largeInserts;
     private final Ddl ddl;
     private final Rewrites rewrites;
@@ -114,6 +116,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         inserts = new Inserts(names, parser, selects, writer, node.memory());
         showCreate = new ShowCreate(names, parser, views, selects);
         ddl = new Ddl(cluster, readers, names, parser, views, selects, log, engine, node.settings());
+        smallInserts = new SmallInserts(cluster, inserts, ddl, engine);
         largeInserts = new LargeInserts(inserts, ddl);
         copies = new Copies(
                 bulk, () -> Objects.requireNonNull(readers.splits()).nodes(), readers.cuts(), ddl.edits(), selects);
@@ -237,7 +240,19 @@ public final class Coordinator implements SqlService, AutoCloseable {
             Inserts.Rows rows = inserts.evaluate(insert, query);
             query.addRows(rows.batch().rowCount());
             query.end(null);
-            return new Insertion(rows.table(), rows.batch(), rows.cut());
+            return new Insertion(rows.table(), rows.batch(), rows.cut(), SmallInserts.copiedBy(rows, query));
+        });
+    }
+
+    @Override
+    public Optional<WriteAck> writeCopies(
+            TableDefinition table, ColumnBatch rows, Copied copied, QueryRequest commit, Access access, CompletableFuture<?> cancel) {
+        return asQuery(commit, access, cancel, query -> {
+            query.noteChange();
+            Optional<WriteAck> ack = smallInserts.commit(table, rows, copied, query);
+            query.addRows(ack.isPresent() ? rows.rowCount() : 0);
+            query.end(ack.isPresent() ? null : Edits.overtaken());
+            return ack;
         });
     }
 
@@ -452,7 +467,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 largeInserts
                         .run(insert, query)
                         .map(edit -> edited("INSERT", edit, query))
-                        .orElseGet(() -> done("INSERT", inserts.run(insert, query), query));
+                        .orElseGet(() -> done("INSERT", smallInserts.run(insert, query), query));
             case ParsedCommand.Rewrite rewrite ->
                 edited(
                         rewrite instanceof ParsedCommand.Update ? "UPDATE" : "INSERT",

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.core.Level;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -10,7 +11,6 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.Laggard;
-import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
@@ -56,7 +56,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an INSERT's rows, and writes them as one batch unless {@link LargeInserts} does. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
+ * Reads an INSERT's rows, for {@link SmallInserts} or {@link LargeInserts} to write. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
  * and whether it was NULL to begin with. That tells a bad value's row and column, which DuckDB's own error would not.
  */
 final class Inserts {
@@ -121,14 +121,6 @@ final class Inserts {
                                 .formatted(where, ColumnBatch.MAX_WRITE_BYTES >> 20))
                 .withOutcome(Outcome.NOT_WRITTEN)
                 .toException();
-    }
-
-    /** The head has no acknowledgment if there were no rows to write. */
-    QueryPage.Head run(ParsedCommand.Insert insert, RunningQuery query) {
-        Rows rows = query.once(Rows.class, () -> evaluate(insert, query));
-        WriteAck ack = rows.batch().rowCount() == 0 ? null : write(rows.table(), rows.batch(), query);
-        query.addRows(rows.batch().rowCount());
-        return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
     }
 
     /** For a transaction, which holds one batch. */
@@ -290,14 +282,28 @@ final class Inserts {
         }
     }
 
-    private WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
-        try {
-            CompletableFuture<WriteAck> written = query.once(WriteAck.class, () -> {
-                query.beforeSendingChange();
-                return writer.write(table, batch, query.request().level(), query.deadline());
-            });
+    WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
+        return withOutcome(() -> {
+            CompletableFuture<WriteAck> written = query.once(
+                    WriteAck.class, () -> send(table, batch, query.request().level(), query));
             query.pauseFor(written);
             return query.await(written);
+        });
+    }
+
+    /** For a statement that holds a turn. */
+    WriteAck writeWithoutPause(TableDefinition table, ColumnBatch batch, Level level, RunningQuery query) {
+        return withOutcome(() -> query.await(send(table, batch, level, query)));
+    }
+
+    private CompletableFuture<WriteAck> send(TableDefinition table, ColumnBatch batch, Level level, RunningQuery query) {
+        query.beforeSendingChange();
+        return writer.write(table, batch, level, query.deadline());
+    }
+
+    private static WriteAck withOutcome(Supplier<WriteAck> write) {
+        try {
+            return write.get();
         } catch (TidewaterException e) {
             throw e.problem().outcome() == null
                     ? new TidewaterException(

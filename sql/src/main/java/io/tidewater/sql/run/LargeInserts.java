@@ -27,7 +27,7 @@ final class LargeInserts {
         this.deletes = ddl.deletes();
     }
 
-    /** Empty if it fits one batch, and is left to {@link Inserts#run}. */
+    /** Empty if it fits one batch, and is left to {@link SmallInserts}. */
     Optional<Deletes.Done> run(ParsedCommand.Insert insert, RunningQuery query) {
         Writing writing = new Writing(insert, query);
         Deadline patience = null;

@@ -445,23 +445,31 @@ final class Backend {
         });
         noteCut(insertion.cut(), insertion.cut());
         if (insertion.rows().rowCount() > 0) {
-            TableDefinition table = insertion.table();
-            write(table, insertion.rows());
-            TransactionBlock block = session.block();
-            if (block != null && insertion.cut().cuts().stream().anyMatch(cut -> cut.tableId() == table.id())) {
-                block.held().orElseThrow().as(HeldRows.class).noteCopiedFrom(table);
-            }
+            write(insertion.table(), insertion.rows());
+            SessionVariables variables = session.variables();
+            boolean readsLatest = variables.at().isEmpty() && !variables.readsAtDurable();
+            session.noteCopies(
+                    readsLatest ? insertion.copied() : insertion.copied().onPurpose(),
+                    insertion.rows().rowCount());
         }
         return "INSERT 0 " + insertion.rows().rowCount();
     }
 
-    boolean hasErasureAfter(TableDefinition then) {
-        return services.cluster()
-                .state()
-                .findLiveTable(then.id())
-                .filter(now ->
-                        now.definition().erasures().latest() > then.erasures().latest())
-                .isPresent();
+    void commitCopies(
+            TableDefinition table, ColumnBatch batch, SqlService.Copied copied, Level level, CompletableFuture<Void> cancel) {
+        Access access = session.access();
+        access.require(Access.Right.WRITE, table);
+        QueryRequest commit = new QueryRequest(
+                "COMMIT", List.of(), List.of(), List.of(), false, level, deadline().remainingMillis());
+        try {
+            WriteAck ack = services.workers()
+                    .await(() -> services.sql().writeCopies(table, batch, copied, commit, access, cancel))
+                    .orElseThrow(() -> SqlState.SERIALIZATION_FAILURE.error(
+                            "Rows were erased or changed after this transaction had copied them; start again"));
+            noteWrite(ack.token(), ack.level());
+        } catch (TidewaterException e) {
+            throw noteFailure(e);
+        }
     }
 
     private String editInTransaction(

@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.spi.sql.SqlService.Copied;
 import io.tidewater.core.Level;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
@@ -29,8 +30,10 @@ final class HeldRows implements HeldWrite {
     /** The most that {@link #rows} has held, which it still has room for. */
     private long peakBytes;
 
-    /** The table as it was before some of these rows were copied from it. Null if none were. */
-    private @Nullable TableDefinition copied;
+    private Copied copied = Copied.NOTHING;
+
+    /** The rows that were held before the first copy. */
+    private int countBeforeCopies;
 
     HeldRows(TableDefinition table, MemoryReservation memory) {
         this.table = table;
@@ -74,8 +77,10 @@ final class HeldRows implements HeldWrite {
         append(batch);
     }
 
-    void noteCopiedFrom(TableDefinition own) {
-        copied = copied == null ? own : copied;
+    /** @param count of the last rows, which rest on that */
+    void noteCopies(Copied more, int count) {
+        countBeforeCopies = copied.sources().isEmpty() ? count() - count : countBeforeCopies;
+        copied = copied.andThen(more);
     }
 
     private void append(ColumnBatch batch) {
@@ -123,16 +128,16 @@ final class HeldRows implements HeldWrite {
 
     @Override
     public void commit(Backend backend, Level level, CompletableFuture<Void> cancel) {
-        if (copied != null && backend.hasErasureAfter(copied)) {
-            throw SqlState.SERIALIZATION_FAILURE.error(
-                    "Rows of %s were erased after this transaction had copied from it; start again"
-                            .formatted(table.name()));
+        if (copied.sources().isEmpty()) {
+            backend.commit(table, build(), level, cancel);
+        } else {
+            backend.commitCopies(table, build(), copied, level, cancel);
         }
-        backend.commit(table, build(), level, cancel);
     }
 
     @Override
     public void keepFirst(int count) {
+        copied = count <= countBeforeCopies ? Copied.NOTHING : copied;
         if (only != null) {
             return;
         }

@@ -335,6 +335,12 @@ public final class PostgresSession implements AutoCloseable {
         return implicit;
     }
 
+    /** The last rows that it holds rest on that. */
+    void noteCopies(SqlService.Copied copied, int count) {
+        (block == null ? implicit.held() : block.held())
+                .ifPresent(held -> held.as(HeldRows.class).noteCopies(copied, count));
+    }
+
     boolean holdsRows() {
         return block == null ? implicit.holdsRows() : block.held().isPresent();
     }
