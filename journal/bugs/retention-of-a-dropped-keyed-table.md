@@ -1,12 +1,13 @@
-# Retention stops while a table with a primary key is dropped (open)
+# Retention stopped while a table with a primary key was dropped
 
 **Found by** an independent tester (a model), on the core.
 
 **How it showed.** The manual said that a dropped table's retention applies. With a primary key, expired rows stayed, and UNDROP showed them for a moment.
 
-**Cause.** With a key, a floor must reach the ends of all logs, or a replaced row could outlive its rival. `FloorKeeper` gets those ends from the table's watermarks, and waits until they are durable. Both calls know only live tables.
+**Cause.** With a key, a floor must reach the ends of all logs, or a replaced row could outlive its rival. `FloorKeeper` got those ends from the table's watermarks, and waited until they were durable. Both calls know only live tables.
 
-**Why it is open.** Leaving that step out is not sound: a dropped table keeps rows that are not durable, and an UNDROP can come at any step. A sound fix opens both calls to dropped tables for the committer alone.
-I did not attempt that. The rows go with the purge, or just after an UNDROP, and the manual now says so.
+**Fix.** Leaving that step out is not sound: a dropped table keeps rows that are not durable, and an UNDROP can come at any step. So the committer has a call of its own for it, `Cuts.makeAllDurable`, which takes dropped tables too. Leaders already answered for them, so no message has changed.
 
-**Test.** `UndropTest.expectedFailureRetentionStopsWhileATableWithAPrimaryKeyIsDropped`.
+**Cost.** None that was measured.
+
+**Test.** `UndropTest.retentionGoesOnWhileATableIsDropped`, which replaces an expected failure.

@@ -1,5 +1,7 @@
 package io.tidewater.cuts;
 
+import io.tidewater.core.Level;
+import java.util.Objects;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -293,13 +295,28 @@ public final class Stages implements Cuts {
     }
 
     @Override
+    public CompletableFuture<Boolean> makeAllDurable(long tableId, Deadline deadline) {
+        return progressOf(tables.withSchema(tableId, 0, deadline), deadline).thenCompose(figures -> {
+            Token ends = Objects.requireNonNull(figures.toWatermarks().stages().get(Level.ACCEPTED.label())).token();
+            return ends == null
+                    ? CompletableFuture.completedFuture(false)
+                    : admitAndAwait(figures.table().definition(), List.of(ends), Level.DURABLE.label(), deadline)
+                            .thenApply(_ -> true);
+        });
+    }
+
+    @Override
     public CompletableFuture<Cut> watermarkBeyond(
             long tableId, String stage, @Nullable Cut start, Deadline wait, Deadline deadline) {
         return followers.follow(tableId, stage, start, wait, deadline);
     }
 
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
-        return collect(tableId, deadline)
+        return progressOf(tables.byId(tableId, deadline), deadline);
+    }
+
+    private CompletableFuture<TableProgress> progressOf(CompletableFuture<TablePlacement> table, Deadline deadline) {
+        return collect(table, deadline)
                 .thenCompose(figures -> figures.table().definition().isEdited()
                         ? countedEdits
                                 .count(figures, deadline)
@@ -309,8 +326,8 @@ public final class Stages implements Cuts {
                 .thenCompose(figures -> countedEdits.withAddedRows(figures, deadline));
     }
 
-    private CompletableFuture<TableProgress> collect(long tableId, Deadline deadline) {
-        return tables.byId(tableId, deadline)
+    private CompletableFuture<TableProgress> collect(CompletableFuture<TablePlacement> found, Deadline deadline) {
+        return found
                 .thenCompose(table ->
                         ProgressCollector.collect(fanout, router, table, memoryOf(table), floors, starts, deadline));
     }
@@ -333,12 +350,7 @@ public final class Stages implements Cuts {
                 .map(tableId -> tables.ofToken(tableId, deadline)
                         .thenCompose(table -> {
                             requireAnyRight(access, table.definition());
-                            return admit(tokens, tableId, deadline)
-                                    .thenCompose(own -> StartRecords.orWithout(
-                                            own,
-                                            await(table.definition(), own, stageName, deadline),
-                                            lowered -> await(
-                                                    table.definition(), lowered.apply(own), stageName, deadline)));
+                            return admitAndAwait(table.definition(), tokens, stageName, deadline);
                         })
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
@@ -348,6 +360,14 @@ public final class Stages implements Cuts {
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(each).thenRun(() -> all.complete(null));
         return all;
+    }
+
+    private CompletableFuture<Void> admitAndAwait(TableDefinition table, List<Token> tokens, String stageName, Deadline deadline) {
+        return admit(tokens, table.id(), deadline)
+                .thenCompose(own -> StartRecords.orWithout(
+                        own,
+                        await(table, own, stageName, deadline),
+                        lowered -> await(table, lowered.apply(own), stageName, deadline)));
     }
 
     /** Says how far the tokens have got, without waiting for any stage or hurrying one. */
@@ -373,7 +393,7 @@ public final class Stages implements Cuts {
                 .toList();
         // The figures come first: a row that is lost after the check would seem passed by any later figure.
         long[] committed = catalog.knownBoundary(table.id());
-        return collect(table.id(), deadline)
+        return collect(tables.byId(table.id(), deadline), deadline)
                 .thenCompose(progress -> unchecked(progress, committed, marks, deadline)
                         .thenApply(unchecked -> TokenProgress.of(progress, committed, marks, unchecked)))
                 .thenCombine(

@@ -130,13 +130,6 @@ class KeyedFloorsTest {
     /** Every wait is over at once. */
     private static Cuts cuts(BooleanSupplier allAnswer) {
         return (Cuts) Proxy.newProxyInstance(
-                Cuts.class.getClassLoader(), new Class<?>[] {Cuts.class}, (_, method, _) -> {
-                    Token ends = allAnswer.getAsBoolean() ? Token.of(Tables.ID, 0, Position.of(1, 1)) : null;
-                    return CompletableFuture.completedFuture(
-                            method.getName().equals("watermarks")
-                                    ? new Watermarks(Map.of(
-                                            Level.ACCEPTED.label(), new Watermarks.Stage(ends, new long[0], List.of())))
-                                    : null);
-                });
+                Cuts.class.getClassLoader(), new Class<?>[] {Cuts.class}, (_, _, _) -> CompletableFuture.completedFuture(allAnswer.getAsBoolean()));
     }
 }

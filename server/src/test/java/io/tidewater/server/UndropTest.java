@@ -113,23 +113,35 @@ class UndropTest {
 
     /** The tables get their retention once they are dropped, so no row can expire sooner. */
     @Test
-    void expectedFailureRetentionStopsWhileATableWithAPrimaryKeyIsDropped() {
-        List<Supplier<TableDefinition>> tables = Stream.of(", PRIMARY KEY (ts)", "")
-                .map(UndropTest::droppedWithAnExpiredRow)
-                .toList();
+    void retentionGoesOnWhileATableIsDropped() {
+        Supplier<TableDefinition> plain = droppedWithAnExpiredRow("aged", "");
+        Supplier<TableDefinition> keyed = droppedWithAnExpiredRow("aged_keyed", ", PRIMARY KEY (ts)");
 
-        InProcessCluster.eventually(() -> tables.getLast().get().floorCount() > 0);
+        for (Supplier<TableDefinition> table : List.of(plain, keyed)) {
+            InProcessCluster.eventually(
+                    () -> table.get().floorCount() > 0 && !table.get().floorIsDue());
+            assertThat(table.get().isLive()).isFalse();
+        }
 
-        assertThat(tables.getFirst().get().floorCount()).isZero();
+        for (String name : List.of("aged", "aged_keyed")) {
+            cluster.sql(0, "UNDROP TABLE " + name);
+            assertThat(cluster.sql(0, "SELECT v FROM " + name).get("rows")).hasToString("[[3]]");
+        }
     }
 
-    private static Supplier<TableDefinition> droppedWithAnExpiredRow(String key) {
-        String name = "aged" + key.length();
-        cluster.createTable(0, "%s (ts TIMESTAMP%s) WITH (partitions = 1, time = ts)".formatted(name, key));
-        String token = cluster.write(0, name, "level=durable", "{\"ts\":\"2001-01-01 00:00:00\"}")
+    /** With a key, the expired row has a rival that was only replicated when the table was dropped. */
+    private static Supplier<TableDefinition> droppedWithAnExpiredRow(String name, String key) {
+        cluster.createTable(0, "%s (ts TIMESTAMP, v INT%s) WITH (partitions = 1, time = ts)".formatted(name, key));
+        String token = cluster.write(0, name, "level=durable", "{\"ts\":\"2001-01-01 00:00:00\",\"v\":1}")
                 .ok()
                 .get("token")
                 .asText();
+        cluster.sql(0, "INSERT INTO %s VALUES ('2999-01-01', 3)".formatted(name));
+        cluster.sql(0, "INSERT INTO %s VALUES ('2999-01-02', 4)".formatted(name));
+        cluster.sql(0, "DELETE FROM %s WHERE v = 4".formatted(name));
+        if (!key.isEmpty()) {
+            cluster.sql(0, "INSERT INTO %s VALUES ('2001-01-01', 2)".formatted(name));
+        }
         long id = Token.parse(token).marks().getFirst().tableId();
         cluster.sql(0, "DROP TABLE " + name);
         Deadline deadline = Deadline.afterMillis(120_000);

@@ -1,9 +1,7 @@
 package io.tidewater.lake.upkeep;
 
+import io.tidewater.spi.table.StagingTables;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.Level;
-import io.tidewater.core.Token;
-import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.schema.Column;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.PinnedVersion;
@@ -13,8 +11,6 @@ import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
-import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import java.util.List;
@@ -126,19 +122,10 @@ final class FloorKeeper implements AutoCloseable {
         }
     }
 
-    /** False if some leader cannot tell the end of its log. */
+    /** False if some leader cannot tell the end of its log, or if CREATE TABLE AS is still filling the table. */
     private boolean makeAllDurable(TableDefinition table, Deadline deadline) {
-        if (!table.isLive()) {
-            return false;
-        }
-        Cuts cuts = deadline.await(duty.cuts().copy());
-        Watermarks.Stage accepted =
-                deadline.await(cuts.watermarks(table.id(), deadline)).stages().get(Level.ACCEPTED.label());
-        Token ends = Objects.requireNonNull(accepted).token();
-        if (ends != null) {
-            deadline.await(cuts.await(List.of(ends), Level.DURABLE.label(), Access.ALL, deadline));
-        }
-        return ends != null;
+        return !StagingTables.isStaging(table)
+                && deadline.await(deadline.await(duty.cuts().copy()).makeAllDurable(table.id(), deadline));
     }
 
     /** False if that has dropped the floor, or a pending edit must come first. As for a proposal, the clocks are read after the version was chosen. */

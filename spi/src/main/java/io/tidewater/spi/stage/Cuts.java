@@ -97,6 +97,11 @@ public interface Cuts {
 
     CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
 
+    /** Waits until all that the table's logs have accepted is durable, even if it is dropped. False if some leader cannot tell its end. */
+    default CompletableFuture<Boolean> makeAllDurable(long tableId, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
     /** It needs feature level 7. */
     default EditCommits editCommits() {
         throw new UnsupportedOperationException();
