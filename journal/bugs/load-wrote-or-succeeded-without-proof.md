@@ -14,7 +14,7 @@ So a load that has seen its rows win leaves a marker, and a rerun does not ask a
 
 A file whose column was dropped was told to pass `--again`, which that path ignores. It now gets the advice for a failed lookup, and sets its markers.
 
-**Left open.** Equal rows of a file are looked up as one. A file that 0.6.0 loaded has no marker of having won, so after an UPDATE that keeps the version its rerun can stop, though it writes nothing.
+**Left open.** A file that 0.6.0 loaded has no marker of having won, so after an UPDATE that keeps the version its rerun can stop, though it writes nothing.
 
 **Cost.** `--again` stops where it cannot read, so a key that may only write cannot use it after a DELETE. A keyed file leaves one more producer ID.
 

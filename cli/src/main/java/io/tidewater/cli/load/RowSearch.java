@@ -48,14 +48,15 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
 
     /**
      * How many of the rows have not been removed, wherever they lie now. Under a primary key, a row also counts if one of its version
-     * or a higher one stands in its place.
+     * or a higher one stands in its place. Without one, each of several equal rows needs a row of its own.
      */
-    long countKept(Rows rows, Optional<WrittenColumns> written) {
+    long countKept(Rows rows, Optional<WrittenColumns> written, Occurrences earlier) {
         Lookup lookup = new Lookup(rows);
-        return count(lookup.where(
+        return count(
                 facts.primaryKey().isEmpty()
-                        ? lookup.sameValues(written)
-                        : lookup.sameKey() + (facts.versionColumn() == null ? "" : " AND " + version(">="))));
+                        ? lookup.whereAsOften(lookup.sameValues(written), earlier.of(rows))
+                        : lookup.where(
+                                lookup.sameKey() + (facts.versionColumn() == null ? "" : " AND " + version(">="))));
     }
 
     /** How many of the rows are visible, or have given way to a higher version or a later write. The table has a version column. */
@@ -137,6 +138,19 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
             return Query.of(
                     "SELECT count(*) FROM (SELECT %s) f WHERE EXISTS (SELECT 1 FROM %s t WHERE %s)"
                             .formatted(String.join(", ", lists), Identifiers.quote(table.name()), condition),
+                    params.toArray());
+        }
+
+        /** @param times for each row, how many of the table's must meet the condition */
+        Query whereAsOften(String condition, List<Long> times) {
+            if (times.stream().allMatch(each -> each == 1)) {
+                return where(condition);
+            }
+            params.add(jsonOf(new ArrayList<>(times)));
+            // No column of the file can have a hidden one's name.
+            return Query.of(
+                    "SELECT count(*) FROM (SELECT %s, unnest(json_extract_string($%s::TEXT, '$[*]'))::BIGINT AS _position) f WHERE f._position <= (SELECT count(*) FROM %s t WHERE %s)"
+                            .formatted(String.join(", ", lists), params.size(), Identifiers.quote(table.name()), condition),
                     params.toArray());
         }
 

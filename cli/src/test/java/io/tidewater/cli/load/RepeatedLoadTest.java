@@ -3,6 +3,7 @@ package io.tidewater.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Collectors;
 import io.tidewater.cli.NodeLogs;
 import io.tidewater.cli.TestCluster;
 import io.tidewater.client.Producer;
@@ -135,13 +136,21 @@ class RepeatedLoadTest {
     }
 
     @Test
-    void expectedFailureOfEqualRowsOneStandsForAll() throws IOException {
-        cluster.sql("CREATE TABLE twins (id BIGINT)");
-        Path file = write("twins.csv", "id\n1\n1\n");
+    void eachOfEqualRowsIsLookedFor() throws IOException {
+        cluster.sql("CREATE TABLE twins (id BIGINT, note TEXT)");
+        // The first and last rows lie in different batches.
+        String others = IntStream.range(2, 3_000)
+                .mapToObj(id -> id / 2 * 10 + "," + "x".repeat(1_000) + "\n")
+                .collect(Collectors.joining());
+        Path file = write("twins.csv", "id,note\n1,\n1,\n" + others + "1,\n");
         load("twins", file);
-        cluster.sql("INSERT INTO twins REPLACE WHERE id = 1 SELECT 1");
+        cluster.sql("INSERT INTO twins REPLACE WHERE id = 1 FROM twins WHERE id = 1");
+        assertThat(cluster.command("load", "twins", file.toString(), "--again").out())
+                .contains("an earlier run had loaded 3,001");
 
-        assertThat(cluster.command("load", "twins", file.toString()).out()).contains("an earlier run had loaded 2");
+        cluster.sql("INSERT INTO twins REPLACE WHERE id = 1 FROM twins WHERE id = 1 LIMIT 2");
+
+        assertThat(cluster.command("load", "twins", file.toString()).err()).contains("no longer has 1 of the 3,001");
     }
 
     @Test
