@@ -17,6 +17,7 @@ their values are computed beforehand, and spelled anew as literals of the column
 **The first fix still leaked.** It passed filters on any of the view's columns, and this entry called the rest harmless. A second tester (a model) read a hidden debt through a view with `ref::INTEGER AS ref`, whose cast is sound on every row that it gives.
 DuckDB moves `ref > 0` down to the scan with the cast in it. Filters now pass only on names that stand for a stored value in every block of the view (`StoredNames`).
 
-**What stays.** A filter chooses the rows that the view's own *conditions* meet. So a view that fails by itself, on a row that it would leave out, fails only for readers whose filters pass that row, and that tells them its values. It was only reasoned.
+**What stays.** A filter chooses the rows that the view's own *conditions* meet. So a view that fails by itself, on a row that it would leave out, fails only for readers whose filters pass that row, and that tells them its values. It has since been reproduced, and `test_secure.py` has it as an expected failure. Two fixes were weighed, and neither was built.
+Passing filters only into views that provably cannot fail makes a scan of each lookup in a sound view with a cast or arithmetic in a condition. Leaving a failing row out, with `TRY`, hides the view's error and does not reach a join's key or a materialized view.
 
 **Test.** `test_no_expression_of_the_reader_meets_a_hidden_row` in `test_secure.py` failed for three views on 0.6.0 and for the fourth on the first fix, and is the first test that needs the barrier. `SealedViewsTest` shows that filters reach the scan in both dialects.

@@ -388,6 +388,22 @@ def test_no_expression_of_the_reader_meets_a_hidden_row(secure, table, customers
             assert outcome(15, condition) == outcome(99, condition), condition
 
 
+def test_expected_failure_a_view_that_fails_by_itself_tells_of_a_hidden_row(secure, table, customers):
+    """A known issue: the reader's filters choose the rows that the view's own conditions meet."""
+    views = {f"{table}_failing": "name::INT < 10", f"{table}_trying": "TRY(name::INT < 10)"}
+    for view, condition in views.items():
+        secure.run("sql", f"CREATE VIEW {view} AS SELECT id, debt FROM secret_{table} WHERE {condition}")
+    with secure.client(secure.new_key(f"prober_{table}", "--read", ",".join(views))) as client:
+
+        def fails(view, debt):
+            try:
+                return client.query(f"FROM {view} WHERE id = 15 AND debt > {debt}").to_dicts() != []
+            except TidewaterError:
+                return True
+
+        assert [[fails(view, debt) for debt in (1499, 1500)] for view in views] == [[True, False], [False, False]]
+
+
 def test_comparisons_with_values_give_what_they_give_on_the_table(secure, table, customers):
     conditions = {
         "id IN (3, 4, 15)": [3, 4],
