@@ -1,11 +1,10 @@
 package io.tidewater.cuts;
 
-import io.tidewater.core.Level;
-import java.util.Objects;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Level;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -297,7 +297,8 @@ public final class Stages implements Cuts {
     @Override
     public CompletableFuture<Boolean> makeAllDurable(long tableId, Deadline deadline) {
         return progressOf(tables.withSchema(tableId, 0, deadline), deadline).thenCompose(figures -> {
-            Token ends = Objects.requireNonNull(figures.toWatermarks().stages().get(Level.ACCEPTED.label())).token();
+            Token ends = Objects.requireNonNull(figures.toWatermarks().stages().get(Level.ACCEPTED.label()))
+                    .token();
             return ends == null
                     ? CompletableFuture.completedFuture(false)
                     : admitAndAwait(figures.table().definition(), List.of(ends), Level.DURABLE.label(), deadline)
@@ -327,9 +328,8 @@ public final class Stages implements Cuts {
     }
 
     private CompletableFuture<TableProgress> collect(CompletableFuture<TablePlacement> found, Deadline deadline) {
-        return found
-                .thenCompose(table ->
-                        ProgressCollector.collect(fanout, router, table, memoryOf(table), floors, starts, deadline));
+        return found.thenCompose(
+                table -> ProgressCollector.collect(fanout, router, table, memoryOf(table), floors, starts, deadline));
     }
 
     /** Completes when a figure may have changed since it was collected, and at the deadline otherwise. */
@@ -362,7 +362,8 @@ public final class Stages implements Cuts {
         return all;
     }
 
-    private CompletableFuture<Void> admitAndAwait(TableDefinition table, List<Token> tokens, String stageName, Deadline deadline) {
+    private CompletableFuture<Void> admitAndAwait(
+            TableDefinition table, List<Token> tokens, String stageName, Deadline deadline) {
         return admit(tokens, table.id(), deadline)
                 .thenCompose(own -> StartRecords.orWithout(
                         own,

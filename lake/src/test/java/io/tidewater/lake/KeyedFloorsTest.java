@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
-import io.tidewater.core.Level;
-import io.tidewater.core.Position;
-import io.tidewater.core.Token;
-import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
@@ -20,7 +16,6 @@ import io.tidewater.spi.table.TableDefinition;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -130,6 +125,8 @@ class KeyedFloorsTest {
     /** Every wait is over at once. */
     private static Cuts cuts(BooleanSupplier allAnswer) {
         return (Cuts) Proxy.newProxyInstance(
-                Cuts.class.getClassLoader(), new Class<?>[] {Cuts.class}, (_, _, _) -> CompletableFuture.completedFuture(allAnswer.getAsBoolean()));
+                Cuts.class.getClassLoader(),
+                new Class<?>[] {Cuts.class},
+                (_, _, _) -> CompletableFuture.completedFuture(allAnswer.getAsBoolean()));
     }
 }

@@ -133,14 +133,26 @@ class SerialEditsTest {
                         return StandIn.overridden(
                                 Catalog.class,
                                 real,
-                                Map.of("edits", (_, _) -> withoutTurns(real.edits()), "pin", (_, call) -> {
- if (BEFORE_READ.get() != null && isWithin(frame -> frame.getClassName().endsWith(".Inserts"))) { runOnce(BEFORE_READ); }
- return call.get(); }, "isStoreDown", (_, call) -> {
-                                    if (isWithin(frame -> frame.getMethodName().equals("awaitDurable"))) {
-                                        reach(Stop.BEFORE_ITS_COMMIT);
-                                    }
-                                    return call.get();
-                                }));
+                                Map.of(
+                                        "edits",
+                                        (_, _) -> withoutTurns(real.edits()),
+                                        "pin",
+                                        (_, call) -> {
+                                            if (BEFORE_READ.get() != null
+                                                    && isWithin(frame ->
+                                                            frame.getClassName().endsWith(".Inserts"))) {
+                                                runOnce(BEFORE_READ);
+                                            }
+                                            return call.get();
+                                        },
+                                        "isStoreDown",
+                                        (_, call) -> {
+                                            if (isWithin(frame ->
+                                                    frame.getMethodName().equals("awaitDurable"))) {
+                                                reach(Stop.BEFORE_ITS_COMMIT);
+                                            }
+                                            return call.get();
+                                        }));
                     }
                 });
     }

@@ -38,7 +38,11 @@ final class Occurrences {
             Object value = batch.column(index).valueAt(row);
             if (value != null) {
                 String text = value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : value.toString();
-                values.append(batch.fieldId(index)).append(':').append(text.length()).append(':').append(text);
+                values.append(batch.fieldId(index))
+                        .append(':')
+                        .append(text.length())
+                        .append(':')
+                        .append(text);
             }
         }
         return UUID.nameUUIDFromBytes(values.toString().getBytes(UTF_8));

@@ -278,7 +278,8 @@ public final class RepeatGuard {
         RowSearch in = searchOf(table);
         try {
             Occurrences equal = new Occurrences();
-            long missing = written - count(file, 0, written, table, rows -> in.countKept(rows, earlier.columns(), equal));
+            long missing =
+                    written - count(file, 0, written, table, rows -> in.countKept(rows, earlier.columns(), equal));
             String description = String.format(
                     Locale.ROOT,
                     "the table no longer has %,d of the %,d rows that an earlier run loaded",

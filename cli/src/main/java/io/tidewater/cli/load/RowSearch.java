@@ -150,7 +150,11 @@ record RowSearch(TidewaterClient client, Table table, TableFacts facts) {
             // No column of the file can have a hidden one's name.
             return Query.of(
                     "SELECT count(*) FROM (SELECT %s, unnest(json_extract_string($%s::TEXT, '$[*]'))::BIGINT AS _position) f WHERE f._position <= (SELECT count(*) FROM %s t WHERE %s)"
-                            .formatted(String.join(", ", lists), params.size(), Identifiers.quote(table.name()), condition),
+                            .formatted(
+                                    String.join(", ", lists),
+                                    params.size(),
+                                    Identifiers.quote(table.name()),
+                                    condition),
                     params.toArray());
         }
 

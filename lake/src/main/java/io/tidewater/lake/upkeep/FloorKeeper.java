@@ -1,6 +1,5 @@
 package io.tidewater.lake.upkeep;
 
-import io.tidewater.spi.table.StagingTables;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.lake.catalog.KnownVersion;
@@ -11,6 +10,7 @@ import io.tidewater.lake.format.FileBounds;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.table.StagingTables;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;
 import java.util.List;

@@ -1,13 +1,12 @@
 package io.tidewater.spi.sql;
 
-import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.Cut;
-import java.util.stream.Stream;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.spi.node.RequestMemory;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
@@ -107,7 +107,12 @@ public interface SqlService {
 
     /** Writes such rows, unless that could bring back what an ERASE or an edit has taken since they were read. It is then empty. */
     Optional<WriteAck> writeCopies(
-            TableDefinition table, ColumnBatch rows, Copied copied, QueryRequest commit, Access access, CompletableFuture<?> cancel);
+            TableDefinition table,
+            ColumnBatch rows,
+            Copied copied,
+            QueryRequest commit,
+            Access access,
+            CompletableFuture<?> cancel);
 
     /** Finds a statement's types without running it. The tables that it reads have the columns of its {@code at} cut, if it has one. */
     Description describe(QueryRequest request, Access access);

@@ -1,6 +1,5 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -11,6 +10,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.QueryWait;
 import io.tidewater.scan.ReadAdmission;
@@ -246,7 +246,12 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     @Override
     public Optional<WriteAck> writeCopies(
-            TableDefinition table, ColumnBatch rows, Copied copied, QueryRequest commit, Access access, CompletableFuture<?> cancel) {
+            TableDefinition table,
+            ColumnBatch rows,
+            Copied copied,
+            QueryRequest commit,
+            Access access,
+            CompletableFuture<?> cancel) {
         return asQuery(commit, access, cancel, query -> {
             query.noteChange();
             Optional<WriteAck> ack = smallInserts.commit(table, rows, copied, query);

@@ -1,8 +1,8 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.core.Level;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
@@ -296,7 +296,8 @@ final class Inserts {
         return withOutcome(() -> query.await(send(table, batch, level, query)));
     }
 
-    private CompletableFuture<WriteAck> send(TableDefinition table, ColumnBatch batch, Level level, RunningQuery query) {
+    private CompletableFuture<WriteAck> send(
+            TableDefinition table, ColumnBatch batch, Level level, RunningQuery query) {
         query.beforeSendingChange();
         return writer.write(table, batch, level, query.deadline());
     }

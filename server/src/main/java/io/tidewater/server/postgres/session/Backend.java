@@ -456,11 +456,21 @@ final class Backend {
     }
 
     void commitCopies(
-            TableDefinition table, ColumnBatch batch, SqlService.Copied copied, Level level, CompletableFuture<Void> cancel) {
+            TableDefinition table,
+            ColumnBatch batch,
+            SqlService.Copied copied,
+            Level level,
+            CompletableFuture<Void> cancel) {
         Access access = session.access();
         access.require(Access.Right.WRITE, table);
         QueryRequest commit = new QueryRequest(
-                "COMMIT", List.of(), List.of(), List.of(), false, level, deadline().remainingMillis());
+                "COMMIT",
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                level,
+                deadline().remainingMillis());
         try {
             WriteAck ack = services.workers()
                     .await(() -> services.sql().writeCopies(table, batch, copied, commit, access, cancel))

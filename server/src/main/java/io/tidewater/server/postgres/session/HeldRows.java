@@ -1,6 +1,5 @@
 package io.tidewater.server.postgres.session;
 
-import io.tidewater.spi.sql.SqlService.Copied;
 import io.tidewater.core.Level;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
@@ -8,6 +7,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.server.postgres.wire.MemoryReservation;
 import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.sql.SqlService.Copied;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
