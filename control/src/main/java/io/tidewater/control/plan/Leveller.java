@@ -47,6 +47,7 @@ final class Leveller {
     private final Set<String> followers;
     private final Newcomers newcomers;
     private final boolean mayCopy;
+    private final boolean isRingFull;
     /** Of the nodes that can be brought to it at once. */
     private final long level;
     /** The level once the nodes that are away are back, so that the first to return do not take the others' part. */
@@ -55,6 +56,7 @@ final class Leveller {
     /** Unless it {@code mayCopy}, partitions go only to their own followers. */
     Leveller(Scales scales, Windows windows, NodeEligibility nodes, Newcomers newcomers, boolean mayCopy) {
         this.mayCopy = mayCopy;
+        this.isRingFull = nodes.isRingFull();
         this.newcomers = newcomers;
         this.scales = scales;
         this.windows = windows;
@@ -78,7 +80,9 @@ final class Leveller {
     }
 
     List<String> tooFull() {
-        return fit.stream().filter(id -> scales.led(id) > limit(id, FULL)).toList();
+        return fit.stream()
+                .filter(id -> mayGive(id) && scales.led(id) > limit(id, FULL))
+                .toList();
     }
 
     List<String> tooEmpty() {
@@ -102,9 +106,17 @@ final class Leveller {
         return able.stream().filter(newcomers::contains).filter(this::hasRoom).toList();
     }
 
-    /** Moves among full nodes only cost. One that leads next to nothing is full of other work, and still gets some. */
+    /**
+     * Moves among full nodes only cost. Such a node may look empty because it takes so few of its rows. Only a newcomer that leads next
+     * to nothing is full of other work, and still gets some.
+     */
     private boolean hasRoom(String nodeId) {
-        return !nodes.isFull(nodeId) || 2 * scales.led(nodeId) < share;
+        return !nodes.isFull(nodeId) || (newcomers.contains(nodeId) && 2 * scales.led(nodeId) < share);
+    }
+
+    /** In a full ring, a node that has room leads more than others because it takes all of its rows. */
+    private boolean mayGive(String nodeId) {
+        return !isRingFull || nodes.isShortOfRoom(nodeId);
     }
 
     /** Gives a newcomer one step toward its share. It returns false if no partition fits there any more. */
@@ -147,7 +159,9 @@ final class Leveller {
     /** Brings every node that gains from it down to the goal, as far as the sizes of the partitions allow. */
     void drain() {
         Queue<Item> lifted = new PriorityQueue<>(Scales.HEAVIEST_FIRST);
-        fit.stream().filter(nodes::isWorthRelieving).forEach(nodeId -> liftExcess(nodeId, Long.MAX_VALUE, lifted));
+        fit.stream()
+                .filter(id -> mayGive(id) && nodes.isWorthRelieving(id))
+                .forEach(nodeId -> liftExcess(nodeId, Long.MAX_VALUE, lifted));
         while (!lifted.isEmpty()) {
             Item item = lifted.remove();
             long displaced = (long) (DISPLACED * item.weight);

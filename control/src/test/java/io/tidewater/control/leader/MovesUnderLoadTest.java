@@ -3,6 +3,7 @@ package io.tidewater.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,12 @@ class MovesUnderLoadTest {
 
         traffic.run(59);
         assertThat(traffic.shareTaken(60)).isGreaterThan(still);
-        traffic.run(75);
+        // It takes them all before the last growth, which makes room for a failure and costs some for a moment.
+        while (traffic.shareTaken(20) <= 0.97) {
+            assertThat(traffic.taken).hasSizeLessThan(135);
+            traffic.run(1);
+        }
+        traffic.run(220 - traffic.taken.size());
 
         describe("even");
         assertThat(traffic.shareTaken(20)).isGreaterThan(0.97);
@@ -69,6 +75,21 @@ class MovesUnderLoadTest {
 
         describe("full");
         assertThat(traffic.epochs).isZero();
+    }
+
+    @Test
+    void nodesThatChokeAreNotTakenForEmptyOnes() {
+        start(6).add(1, "producer", 2_000, 1.2e6, 0);
+        cluster.state().ring().forEach(id -> traffic.stolenPercent.put(id, 40));
+        List<String> choking = cluster.state().ring().subList(0, 2);
+        choking.forEach(id -> traffic.costs.put(id, 12.0));
+        traffic.run(4);
+
+        for (int second = 0; second < 60; second++) {
+            Map<String, Long> before = traffic.led();
+            traffic.run(1);
+            assertThat(choking).allMatch(id -> traffic.led().get(id) <= before.get(id));
+        }
     }
 
     @Test
