@@ -46,7 +46,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     /** Writes without a producer have no order, and are told apart only by size. */
     private record Sender(long tableId, String producer, boolean small) {}
 
-    private record Waiting(WriteRequest request, long sinceNanos, CompletableFuture<WriteAck> answer) {
+    private record Waiting(WriteRequest request, long sinceNanos, CompletableFuture<WriteAck> answer, int quietBytes) {
         int waitedMillis(long nowNanos) {
             return (int) NANOSECONDS.toMillis(nowNanos - sinceNanos);
         }
@@ -69,6 +69,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     // Guarded by this.
     private final WriteWindow window;
     private final FairQueue<Waiting> queue = new FairQueue<>(waiting -> costBytes(waiting.request()));
+    private long quietBytes;
     private boolean passing;
     private boolean ticking;
     private int lastWaitMillis;
@@ -180,14 +181,17 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     private synchronized CompletableFuture<WriteAck> enqueue(WriteRequest request, long nowNanos) {
         boolean small = request.batch().sizeBytes() <= SMALL_BATCH_BYTES;
         Sender sender = new Sender(request.tableId(), request.producer(), small && !request.hasProducer());
-        Waiting waiting = new Waiting(request, nowNanos, new CompletableFuture<>());
-        boolean quiet = queue.isQuiet(sender, waiting);
-        // Floods leave half of the memory to those who are quiet.
+        Waiting arrived = new Waiting(request, nowNanos, new CompletableFuture<>(), 0);
+        boolean quiet = queue.isQuiet(sender, arrived);
+        // Floods leave half of the memory to those who are quiet, even if their last write has gone far beyond their own half.
         long limitBytes = quiet ? maxWaitingBytes : maxWaitingBytes / 2;
-        if (queue.waitingBytes() > limitBytes || thread.isShutdown()) {
+        boolean hasRoom = queue.waitingBytes() <= limitBytes || (quiet && quietBytes <= maxWaitingBytes / 2);
+        if (!hasRoom || thread.isShutdown()) {
             return CompletableFuture.failedFuture(refusal());
         }
+        Waiting waiting = new Waiting(request, nowNanos, arrived.answer(), quiet ? costBytes(request) : 0);
         queue.add(sender, waiting);
+        quietBytes += waiting.quietBytes();
         if (quiet ? window.hasRoomForQuiet() : window.hasRoom()) {
             startPassing();
         }
@@ -254,6 +258,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
                     passing = false;
                     return;
                 }
+                quietBytes -= next.quietBytes();
                 counted = open(next.request());
                 lastWaitMillis = Math.max(next.waitedMillis(nowNanos), lastWaitMillis - lastWaitMillis / 8);
             }
@@ -294,6 +299,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
                     waiting -> waiting.waitedMillis(nowNanos)
                             >= Math.min(millis, waiting.request().timeoutMillis() - tickMillis),
                     waiting -> waiting.request().hasProducer());
+            late.forEach(waiting -> quietBytes -= waiting.quietBytes());
         }
         late.forEach(waiting -> waiting.answer().completeExceptionally(refusal()));
     }

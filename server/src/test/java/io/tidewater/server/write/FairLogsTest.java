@@ -121,15 +121,20 @@ class FairLogsTest implements PartitionLogs {
         logs.requireRoom(1 << 20);
     }
 
-    /** A known issue: floods should leave half of the queue to quiet producers. */
     @Test
-    void expectedFailureOfAQuietWriteBehindOneThatIsLargerThanTheQueue() {
+    void aQuietWriteOvertakesOneThatIsLargerThanTheQueue() throws InterruptedException {
         LongStream.range(0, 3).forEach(sequence -> write("flood", sequence, FLOOD_BYTES, 30_000));
         write("large", 0, 1 << 20, 30_000);
 
-        assertThat(TidewaterException.from(write("quiet", 0, 10, 30_000).exceptionNow())
-                        .code())
-                .isEqualTo(ErrorCode.OVERLOADED);
+        CompletableFuture<WriteAck> quiet = write("quiet", 0, 10, 30_000);
+
+        assertThat(quiet).isNotDone();
+        Passed last;
+        do {
+            last = passed.take();
+        } while (!last.request().producer().equals("quiet"));
+        last.acknowledge();
+        assertThat(quiet.join().level()).isEqualTo(Level.REPLICATED);
     }
 
     @Test
