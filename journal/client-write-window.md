@@ -60,3 +60,46 @@ The last row misses the aim of 1 s, and the third shows that the number of parti
 a fixed outage of 0.6 s, 10,020 producers in one process stalled for 2.3 and 4.4 s, with a profiler attached. The profile shows the
 four write threads busy throughout, closing and opening 3,300 sockets and then catching up, with no one hot spot. So much of the
 excess is the generator's, and it has not been measured with cores to spare.
+
+## Under a surge
+
+**Problem.** On 15 one-core nodes at 2.4M rows a second, [acknowledgments took a minute](bugs/producers-waited-in-silence.md). The log's thread was runnable 95% of the time, and had 12% of its core. So every write was late, however few were open,
+and both the client and the leader answered that by sending less. Their rounds became tiny, and cost more for each row.
+
+### The client
+
+| Option | Verdict |
+|---|---|
+| A flag in the acknowledgment, for a write that has queued | Not built. It needs level 8 and a change to a public record, and most leaders did have a queue |
+| Merge waiting batches into one record | Not built, though it would save the most. Each `send` has a sequence that callers resume by, so a record would have to span sequences, in the log, the producers' state and status calls |
+| Fail new batches once the producer is behind | No. 0.6.0 promises that a producer resends through overload, and a program that looks only at `close` would stop |
+| **Yield early only where more batches do harm** | Chosen. That is with over 1 MiB in flight, after a refusal, or near a short deadline. Others yield at 1 s |
+| **Send a backlog half a window at a time, and keep `add`'s batch open behind it** | Chosen |
+| **Give a hint from the age of the oldest batch** | Chosen. `retryAfter()` was already the documented way, and the Kafka sink obeys it |
+
+Python's producer waits for each write, and raises the node's error with its hint, so it needed no change.
+
+### The leader
+
+`WriteWindow` compared a period's quickest write with the quickest ever, plus 10 ms. It now also excuses twice the spread that writes have while few are open, up to 250 ms.
+These are from a model of a log that takes 1,000 writes a second, with a flood in front of it.
+
+| Rule | A turn every 5 to 60 ms | Every 20 to 180 ms | The way grows from 2 to 80 ms | Slowest write on a log of 100 a second |
+|---|---|---|---|---|
+| 0.6.0 | 343 | 92 | 974 | 90 ms |
+| Excuse the spread above the quickest ever | 895 | 636 | **720**, as the excuse fades | 370 ms |
+| That, and no second cut until the first shows | 884 | 734 | 787 | **4,200 ms** |
+| **Excuse the spread, and let the quickest follow while few are open** | 866 | 649 | 964 | 280 ms |
+
+Another form counted each fall of the quickest as spread. The end of a drained queue then looked like seconds of it, and a steady way of 80 ms carried 710.
+
+### The scene
+
+Single runs. The first with these changes had the model's second rule, and none of the day's other changes.
+
+| Build | Ring | Rows a second in the surge | The usual load's worst ack p99 of 5 s |
+|---|---|---|---|
+| 0.6.0, in the tester's two runs | Stands still | 2.1M; 1.7M on a busy host | 12 s; 37 s |
+| Both windows changed | Stands still | **All 2.4M** | **0.8 s** |
+
+The two windows were not measured apart. In a later run, in which a view's lag had writes refused, acknowledgments took up to 23 s, and every caller of the usual load had its answer or a hint within 1.3 s.

@@ -67,3 +67,21 @@ Each ran with its reads and `--give-up 5`, for 20 to 30 s. The nodes' SQL proces
 | `texts --scale 0.17`, one core | 7,700 rows a second, in a closed loop | **Missed.** 78% was written. The index fell 27 s behind, and 43 of 48 searches failed | Write-to-answer's p99 was 214 ms, and the rest held. The audit had first waited for the index, **far longer than 15 s** |
 
 `texts` fails its searches at the closed loop's rate too. The log takes rows faster than the index can, and nothing slows writes for an index that is behind. That is by design, so the recovery takes as long as the index's backlog.
+
+## After 0.6.0
+
+**It holds now.** Three nodes shared one core, with `gateways --no-reads` and its 3,000 producers. They had warmed up on five cores. The peak is the last 15 s of a closed loop, and the flood ran for 45 s with `--give-up 5`.
+The four ran side by side on cores of their own, once each. Every audit was right.
+
+| Build | Peak | Written at twice that | Status calls a second | Rows given up | Ack p99 in each 5 s | Ack or hint, at most |
+|---|---|---|---|---|---|---|
+| 0.6.0 | 90,700 | 32,600, **36%** | 906 | 1,393,000 | 3.8 to 6.8 s | Not measured |
+| [Now](bugs/giving-up-cost-more-than-writing.md) | 96,500 | 118,500, **123%** | 20 | 263,000 | 3.3 to 4.7 s | 2.0 s |
+| With `ROUND_ITEMS` at 4,096, for several writes a turn | 76,500 | 100,700, 132% | 20 | 55,000 | 3.1 to 5.4 s | 1.9 s |
+| That, and `DELIVERY_DIVISOR` at 5 | 107,300 | 133,500, 124% | 0 | 0 | 2.3 to 3.1 s | 1.8 s |
+
+A flood passes the closed loop's peak because writes then travel in lumps. The changes were measured only together, and with the day's new thread priorities.
+The last two rows differ from the second by less than their peaks do from each other, so the constants stayed. The last may be better, but it keeps more batches in doubt at their deadline.
+
+At a third of the peak afterwards, the ack p99 of each 5 s was 21 to 340 ms, and 28 to 157 ms in 0.6.0.
+The log now takes tiny writes faster than that core seals them. Durable lag rose to 44 s, against 17 s, and the backlog's budget of 512 MiB then began to refuse.

@@ -183,7 +183,8 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
         Sender sender = new Sender(request.tableId(), request.producer(), small && !request.hasProducer());
         Waiting arrived = new Waiting(request, nowNanos, new CompletableFuture<>(), 0);
         boolean quiet = queue.isQuiet(sender, arrived);
-        // Floods leave half of the memory to those who are quiet, even if their last write has gone far beyond their own half.
+        // Floods leave half of the memory to those who are quiet, even if their last write has gone far beyond their
+        // own half.
         long limitBytes = quiet ? maxWaitingBytes : maxWaitingBytes / 2;
         boolean hasRoom = queue.waitingBytes() <= limitBytes || (quiet && quietBytes <= maxWaitingBytes / 2);
         if (!hasRoom || thread.isShutdown()) {
