@@ -24,8 +24,8 @@ LOG_BUGS = {
     "longest-log-wins": ("LogSummary", "Position.epoch(summary.last().position())", "0"),
     "fence-without-quorum": ("Recovery", "> active.size() / 2", "> 0"),
     "serve-before-start-record": ("Leadership", "syncedByQuorum < startRecord ||", ""),
-    "serve-before-activation": ("Leadership", "return assignment.isActive();", "return true;"),
-    "no-wait-for-old-leases": ("Leadership", "|| context.now() < notBeforeMillis", ""),
+    "new-replicas-suffice": ("Leadership", "return isActive ? reached", "return true ? reached"),
+    "no-wait-for-old-leases": ("Leadership", "== epoch && context.now() >= notBeforeMillis", "== epoch"),
     "restart-forgets-lease": ("LocalPartitions", "context.now() + LogTiming.LEASE_GRANTED_MILLIS", "0"),
     "lease-runs-from-answer": ("ReplicaLink", "pong.sentMillis() + LogTiming.LEASE", "context.now() + LogTiming.LEASE"),
     "lease-outlives-fence": ("LocalPartition", "leader.endSession();", ""),
@@ -65,7 +65,7 @@ VOUCHING_BUGS = {
         "Assignment assignment = assignment(); return counts || epoch == fence",
     ),
     "vouch-without-counting": ("LocalPartition", "&& counts && servingEpoch", "&& servingEpoch"),
-    "vouch-before-serving": ("PartitionStream", "&& leadership.isServing()", ""),
+    "vouch-before-serving": ("PartitionStream", "&& leadership.letsFollowersVouch()", ""),
     "vouch-without-commit": ("FollowerVouching", "replica.commit(claim.target);", ""),
     "leader-ignores-vouching": ("Leadership", "|| clearedTicket >= ticket", "|| true"),
     "leader-trusts-old-inquiry": ("LeaderPositionProver", "now, sentTicket + 1,", "now, sentTicket,"),
@@ -86,7 +86,6 @@ MOVE_BUGS = {
     "young-end-is-unrivalled": ("InterimLease", "+ LogTiming.VOUCHED_AGE_MILLIS", ""),
     "unserved-epoch-is-unrivalled": ("Recovery", "&& partition.followedVouchingLeader()", ""),
     "loan-outlives-a-fence": ("LocalPartition", "interim.epoch < epoch", "false"),
-    "loan-renewed-by-new-replicas": ("Leadership", "grants[(grants.length - 1) / 2]", "leaseUntilMillis()"),
 }
 CONTROLLER_BUGS = {
     "restarted-run-holds-its-epoch": ("NodeEligibility", "member.runId() == assignment.leaderRunId() &&", ""),

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * STARTING -> SERVING -> RETIRING -> STOPPED     (any phase may stop at once)
  * </pre>
  *
- * It serves once the start record is on a quorum, earlier leases have run out, and the replica set is active. Until then
- * it commits nothing, since a later recovery from the old replica set may not find this log.
+ * It serves once the start record is on a quorum and earlier leases have run out. Until it hears that a changed replica set is
+ * active, a later recovery may ask either set, so a quorum is then a majority of both.
  */
 final class Leadership {
     /** A new leader reads about this many records of a full backlog to see who wrote it. */
@@ -98,6 +99,7 @@ final class Leadership {
     /** No producer that {@link #writers} lacks has a later record. */
     private long lastUntrackedRecord;
 
+    private boolean isActive;
     private boolean activationReported;
     private boolean rolloverRequested;
 
@@ -117,6 +119,7 @@ final class Leadership {
         this.lastUntrackedRecord = startRecord - 1;
         this.notBeforeMillis = notBeforeMillis;
         this.formerReplicas = assignment.activeReplicas();
+        this.isActive = assignment.isActive();
         this.quorum = assignment.replicas().size() / 2 + 1;
         this.durable = new DurableQuorum(replica, context.wal());
         context.shares().chargeTable(partition.table, replica.backlogBytes());
@@ -142,6 +145,11 @@ final class Leadership {
         return context.world().featureLevel() >= InterimLease.LEVEL
                 ? partition.stoppedFor(epoch)
                 : LocalPartition.UNKNOWN_HOLDER;
+    }
+
+    /** Not while a recovery could start from the former replicas, since that need fence neither follower. */
+    boolean letsFollowersVouch() {
+        return isServing() && isActive;
     }
 
     boolean givesPosition() {
@@ -300,6 +308,9 @@ final class Leadership {
         if (syncedHere >= startRecord && phase != Phase.STOPPED) {
             partition.caughtUp();
         }
+        if (!isActive && phase != Phase.STOPPED) {
+            followActivation(syncedHere);
+        }
         long syncedByQuorum = byQuorum(syncedHere, PartitionStream::synced);
         if (phase != Phase.STOPPED
                 && durable.lags()
@@ -382,8 +393,8 @@ final class Leadership {
     }
 
     /**
-     * A later recovery asks the former replicas, or the new ones once their activation may have been heard. The former ones stand by
-     * the loan, and by this epoch's own lease if no epoch has started in between.
+     * The former replicas stand by a loan, which is not enough once the new ones' activation may have been heard. This epoch's own lease
+     * renews it, if no epoch has started in between.
      */
     private long interimUntilMillis(InterimLease interim) {
         if (!interim.isLent()) {
@@ -392,21 +403,9 @@ final class Leadership {
         }
         long untilMillis = interim.lentUntilMillis();
         if (context.now() >= notBeforeMillis && interim.endsAt(new LogMark(startRecord - 1, recovered))) {
-            long[] grants =
-                    formerReplicas.stream().mapToLong(this::leaseFrom).sorted().toArray();
-            untilMillis = Math.max(untilMillis, grants[(grants.length - 1) / 2]);
+            untilMillis = Math.max(untilMillis, leaseUntilMillis());
         }
         return activationReported ? Math.min(untilMillis, leaseUntilMillis()) : untilMillis;
-    }
-
-    private long leaseFrom(String nodeId) {
-        return nodeId.equals(context.nodeId())
-                ? Long.MAX_VALUE
-                : streams.stream()
-                        .filter(stream -> stream.link.nodeId().equals(nodeId))
-                        .mapToLong(PartitionStream::leaseUntilMillis)
-                        .findAny()
-                        .orElse(Long.MIN_VALUE);
     }
 
     /** What it can pass on as it stops. Null unless it holds its lease and has committed its whole log. */
@@ -430,7 +429,7 @@ final class Leadership {
         // The bits of floats that are not negative sort as the floats do.
         ToLongFunction<PartitionStream> emptiness =
                 stream -> -Float.floatToIntBits(stream.link.isAlive(nowMillis) ? stream.link.fill() : Float.MAX_VALUE);
-        return Float.intBitsToFloat((int) -byQuorum(0, emptiness));
+        return Float.intBitsToFloat((int) -byOwnQuorum(0, emptiness));
     }
 
     /** How full the fullest follower is that a new record would be sent to even if a quorum could do without it. */
@@ -507,17 +506,29 @@ final class Leadership {
         return replica.committedNumber() < replica.lastNumber();
     }
 
+    /** A later recovery from the former replicas would not ask a leader that is none of them. */
     private boolean mayServe() {
+        return isUnopposed() && (isActive || formerReplicas.contains(context.nodeId()));
+    }
+
+    private boolean isUnopposed() {
+        return partition.assignment().epoch() == epoch && context.now() >= notBeforeMillis;
+    }
+
+    /** Asks the controller to activate a changed replica set once the start record is on a quorum of it, and hears when it has. */
+    private void followActivation(long syncedHere) {
         Assignment assignment = partition.assignment();
-        if (assignment.epoch() != epoch || context.now() < notBeforeMillis) {
-            return false;
-        }
-        if (!assignment.isActive() && !activationReported) {
+        if (assignment.epoch() == epoch && assignment.isActive()) {
+            isActive = true;
+            streams.forEach(PartitionStream::wake);
+            publishLease();
+        } else if (!activationReported
+                && isUnopposed()
+                && byOwnQuorum(syncedHere, PartitionStream::synced) >= startRecord) {
             activationReported = true;
             publishLease();
             leaders.activate(replica.id(), epoch);
         }
-        return assignment.isActive();
     }
 
     private void release(PriorityQueue<CommitWaiter<?>> queue, long throughNumber) {
@@ -540,6 +551,23 @@ final class Leadership {
 
     /** The highest value that a quorum of the replicas has reached. */
     private long byQuorum(long own, ToLongFunction<PartitionStream> ofFollower) {
+        long reached = byOwnQuorum(own, ofFollower);
+        return isActive ? reached : Math.min(reached, byFormerQuorum(own, ofFollower));
+    }
+
+    private long byFormerQuorum(long own, ToLongFunction<PartitionStream> ofFollower) {
+        long[] votes = LongStream.concat(
+                        LongStream.of(own).filter(_ -> formerReplicas.contains(context.nodeId())),
+                        streams.stream()
+                                .filter(stream -> formerReplicas.contains(stream.link.nodeId()))
+                                .mapToLong(ofFollower))
+                .sorted()
+                .toArray();
+        int majority = formerReplicas.size() / 2 + 1;
+        return votes.length < majority ? Long.MIN_VALUE : votes[votes.length - majority];
+    }
+
+    private long byOwnQuorum(long own, ToLongFunction<PartitionStream> ofFollower) {
         if (streams.size() == 2) {
             long one = ofFollower.applyAsLong(streams.getFirst());
             long other = ofFollower.applyAsLong(streams.getLast());

@@ -184,7 +184,7 @@ final class PartitionStream {
             servingSent = false;
             step = Step.STREAM;
         }
-        if (!servingSent && leadership.isServing()) {
+        if (!servingSent && leadership.letsFollowersVouch()) {
             servingSent = true;
             bytes += add(items, new PartitionMessage.Serving(), 0);
         }

@@ -88,6 +88,12 @@ public final class MoveSimulation {
                 controller.reassign(0, leader.id(), replicas);
             }
         }
+        if (scheduler.chance(0.3)) {
+            scheduler.after(6, () -> controller.setQuorum(false));
+            scheduler.runFor(scheduler.between(10, 100));
+            controller.setReachable(world.leader(0), false);
+            controller.setQuorum(true);
+        }
         // Its report of the start may still be heard, while it hears nothing of that.
         if (scheduler.chance(0.5)) {
             SimNode next = world.leader(0);

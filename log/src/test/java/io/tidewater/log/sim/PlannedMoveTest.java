@@ -48,26 +48,54 @@ class PlannedMoveTest {
     }
 
     @Test
-    void aSwapOfReplicasHoldsUpNoReadHoweverLongItsActivationTakes() {
-        scene.pour(0, 5, 3);
+    void aSwapOfReplicasHoldsUpNoReadOrWriteHoweverLongItsActivationTakes() {
+        var acks = scene.pour(0, 5, 3);
         scene.scheduler.runFor(100);
         scene.controller.reassign(0, "n0", SWAPPED);
         scene.scheduler.runFor(2);
         scene.controller.setQuorum(false);
 
         assertThat(unansweredMillis(2_000)).isZero();
-        assertThat(scene.isServed(0)).isFalse();
+        assertThat(scene.controller.assignment(0).isActive()).isFalse();
+        assertThat(Position.epoch(acks.getLast().value().position())).isEqualTo(2);
+    }
+
+    @Test
+    void untilItsActivationASwapCommitsNothingThatTheFormerReplicasLack() {
+        scene.controller.reassign(0, "n0", SWAPPED);
+        scene.scheduler.runFor(2);
+        scene.controller.setQuorum(false);
+        scene.until(() -> scene.isServed(0));
+        scene.world.network.cut(scene.node(0), scene.node(1));
+        long position = scene.write(0, 5, Level.ACCEPTED).value().position();
+        scene.scheduler.runFor(300);
+        assertThat(scene.world.promises.replicated(0)).isLessThan(position);
+
+        scene.controller.setQuorum(true);
+        scene.until(() -> scene.world.promises.replicated(0) == position);
+    }
+
+    /** A recovery from the former replicas, by nodes 0 and 2, would fence neither of them. */
+    @Test
+    void theFollowersOfASwapVouchOnlyOnceItIsActive() {
+        scene.controller.reassign(0, "n0", SWAPPED);
+        scene.scheduler.runFor(2);
+        scene.controller.setQuorum(false);
+        scene.scheduler.runFor(300);
+        assertThat(vouchedPosition()).isNegative();
+
+        scene.controller.setQuorum(true);
+        scene.scheduler.runFor(300);
+        assertThat(vouchedPosition()).isEqualTo(Position.of(2, 0));
     }
 
     @Test
     void belowItsFeatureLevelNoLeaseIsLent() {
         scene.world.featureLevel = 7;
-        scene.controller.reassign(0, "n0", SWAPPED);
-        scene.scheduler.runFor(2);
-        scene.controller.setQuorum(false);
-        scene.scheduler.runFor(200);
+        scene.controller.elect(0, "n1");
+        scene.until(() -> positionAt(scene.node(1)) >= 0);
 
-        assertThat(unansweredMillis(100)).isEqualTo(100);
+        assertThat(scene.isServed(0)).isTrue();
     }
 
     /** Their next ticks and repeated questions fall differently for each time. */
@@ -141,6 +169,13 @@ class PlannedMoveTest {
         }
         scene.until(() -> answers.size() == millis);
         return (int) answers.stream().filter(positions -> positions[0] < 0).count();
+    }
+
+    private long vouchedPosition() {
+        List<long[]> answers = new ArrayList<>();
+        reader.askFollower(scene.node(1), scene.node(0), answers::add);
+        scene.until(() -> !answers.isEmpty());
+        return answers.getFirst()[0];
     }
 
     private static long positionAt(SimNode node) {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * <p>The leader named here runs the recovery: it fences a quorum of {@code activeReplicas} at {@code epoch}, takes the
  * highest log, and commits its start record on a quorum of {@code replicas}. If the two sets differ, it then calls
- * {@link Cluster#activate} and answers nothing until an assignment shows them equal.
+ * {@link Cluster#activate} and needs a quorum of both until an assignment shows them equal.
  *
  * @param leaderRunId the one run of the leader's process that may use this epoch
  * @param activeReplicas the set whose logs hold all that is replicated; empty if no log can exist yet, as for a new
