@@ -111,11 +111,11 @@ public final class LogPart implements AutoCloseable {
         context.peers().serve(NodeLogEnvironment.STREAM, part::receive);
         context.peers().onDisconnect(nodeId -> thread.execute(() -> node.onDisconnect(nodeId)));
         IncarnationFile incarnation = new IncarnationFile(folder);
-        cluster.subscribe(state -> thread.execute(() -> {
+        cluster.subscribe(thread, state -> {
             incarnation.record(state.incarnation());
             thread.setClusterSize(state.members().size());
             node.onState(state);
-        }));
+        });
         return part;
     }
 

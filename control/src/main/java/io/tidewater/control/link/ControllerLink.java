@@ -34,6 +34,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -319,6 +320,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     @Override
     public void subscribe(Consumer<ClusterState> listener) {
         notifier.subscribe(listener);
+    }
+
+    @Override
+    public void subscribe(Executor thread, Consumer<ClusterState> listener) {
+        notifier.subscribe(thread, listener);
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.tidewater.control.link;
 import io.tidewater.spi.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,6 +24,7 @@ final class StateNotifier implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("cluster-listeners").daemon().factory());
     private final AtomicBoolean due = new AtomicBoolean();
+    private final List<Apart> apart = new CopyOnWriteArrayList<>();
 
     // Owned by the thread.
     private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
@@ -40,7 +43,19 @@ final class StateNotifier implements AutoCloseable {
         });
     }
 
+    /** Its first state comes in turn, since earlier listeners record that this run has registered. */
+    void subscribe(Executor own, Consumer<ClusterState> listener) {
+        Apart one = new Apart(own, listener);
+        subscribe(_ -> {
+            if (!apart.contains(one)) {
+                apart.add(one);
+                one.stateChanged();
+            }
+        });
+    }
+
     void stateChanged() {
+        apart.forEach(Apart::stateChanged);
         if (!due.getAndSet(true)) {
             thread.execute(this::announceNewest);
         }
@@ -65,6 +80,34 @@ final class StateNotifier implements AutoCloseable {
             listener.accept(announced);
         } catch (RuntimeException e) {
             LOG.error("A listener failed on version {} of the cluster's state", announced.version(), e);
+        }
+    }
+
+    /** A listener on a thread of its own. */
+    private final class Apart {
+        private final Executor own;
+        private final Consumer<ClusterState> listener;
+        private final AtomicBoolean isDue = new AtomicBoolean();
+        private ClusterState heard = ClusterState.UNKNOWN;
+
+        Apart(Executor own, Consumer<ClusterState> listener) {
+            this.own = own;
+            this.listener = listener;
+        }
+
+        void stateChanged() {
+            if (!isDue.getAndSet(true)) {
+                own.execute(this::tell);
+            }
+        }
+
+        private void tell() {
+            isDue.set(false);
+            ClusterState newest = states.get();
+            if (newest.version() != heard.version()) {
+                heard = newest;
+                listener.accept(newest);
+            }
         }
     }
 }

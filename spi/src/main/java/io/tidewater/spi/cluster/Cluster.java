@@ -11,6 +11,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -24,6 +25,11 @@ public interface Cluster {
      * is no older than this run's registration, so its epochs are the fences of a restarted node.
      */
     void subscribe(Consumer<ClusterState> listener);
+
+    /** The same on a thread of the listener's own, which after the first state does not wait for the other listeners. */
+    default void subscribe(Executor thread, Consumer<ClusterState> listener) {
+        subscribe(state -> thread.execute(() -> listener.accept(state)));
+    }
 
     /**
      * Whether this node can prove that its definitions and keys are current, and so may serve clients: see
