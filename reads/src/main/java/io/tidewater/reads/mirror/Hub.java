@@ -305,7 +305,7 @@ final class Hub {
             }
         });
         feeds.values().removeIf(feed -> feed.isIdle(now));
-        if (own.sweep(now) || !feeds.isEmpty()) {
+        if (own.sweep(now) || !feeds.isEmpty() || budget.usedBytes() > 0) {
             sweepSoon();
         }
     }

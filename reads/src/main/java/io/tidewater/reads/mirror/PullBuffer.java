@@ -26,6 +26,11 @@ final class PullBuffer {
 
     /** What all of a node's buffers and {@link SharedPasses} may take together. The oldest entries go first. */
     static final class Budget {
+        /** So many are kept for longer. When calls are slow they span more time, and the mirrors are then further behind too. */
+        private static final int RECENT_COUNT = 512;
+
+        private static final long RECENT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
         private record Kept(Queue<?> from, long sizeBytes, long atNanos) {}
 
         private final Queue<Kept> oldestFirst = new ArrayDeque<>();
@@ -46,7 +51,7 @@ final class PullBuffer {
 
         void trim(long nowNanos) {
             while (!oldestFirst.isEmpty()
-                    && (usedBytes > maxBytes || nowNanos - oldestFirst.element().atNanos() > KEEP_NANOS)) {
+                    && (usedBytes > maxBytes || nowNanos - oldestFirst.element().atNanos() > (oldestFirst.size() > RECENT_COUNT ? KEEP_NANOS : RECENT_NANOS))) {
                 Kept oldest = oldestFirst.remove();
                 oldest.from().remove();
                 usedBytes -= oldest.sizeBytes();
@@ -68,13 +73,17 @@ final class PullBuffer {
     private final Budget budget;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
     private final PullCursor ends;
-    private final long[] pulledNanos;
+    
+// By partition: when it was last proved, and when it last had any answer.
+ private final long[] pulledNanos;
+ private final long[] answeredNanos;
 
     PullBuffer(int partitionCount, Budget budget) {
         this.budget = budget;
         ends = new PullCursor(new long[partitionCount]);
         Arrays.fill(ends.positions, UNKNOWN);
         pulledNanos = new long[partitionCount];
+ answeredNanos = new long[partitionCount];
     }
 
     /** Those of the partitions that have not been pulled lately start afresh, at these positions. */
@@ -82,7 +91,8 @@ final class PullBuffer {
         for (int partition = partitions.nextSetBit(0);
                 partition >= 0;
                 partition = partitions.nextSetBit(partition + 1)) {
-            if (ends.positions[partition] == UNKNOWN || nowNanos - pulledNanos[partition] > KEEP_NANOS) {
+            if (ends.positions[partition] == UNKNOWN || nowNanos - answeredNanos[partition] > KEEP_NANOS) {
+ answeredNanos[partition] = nowNanos;
                 ends.positions[partition] = positions[partition];
                 pulledNanos[partition] = nowNanos;
             }
@@ -115,7 +125,8 @@ final class PullBuffer {
         long[] through = answer.through().clone();
         int moved = 0;
         for (int index = 0; index < partitions.length; index++) {
-            if (answer.proved().get(index)) {
+            answeredNanos[partitions[index]] = nowNanos;
+ if (answer.proved().get(index)) {
                 pulledNanos[partitions[index]] = nowNanos;
             }
             if (through[index] > after[index]) {
