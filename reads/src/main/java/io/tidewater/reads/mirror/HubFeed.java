@@ -70,9 +70,10 @@ final class HubFeed {
     /**
      * @param lastQuestion the number of the last question that had come when this was made
      * @param overlaps whether it was made while its source had another
+     * @param isAmidMove whether the leader had just left a partition unproved. Its followers then seldom can prove it either
      */
     record Request(
-            HubFeed feed, Source source, long lastQuestion, List<Item> items, boolean overlaps, long madeNanos) {}
+            HubFeed feed, Source source, long lastQuestion, List<Item> items, boolean overlaps, boolean isAmidMove, long madeNanos) {}
 
     final Key key;
 
@@ -90,7 +91,10 @@ final class HubFeed {
     /** Those that have left a partition unproved, and so wait for the next tick or poll. */
     private final Set<Source> resting = new HashSet<>();
 
-    private final Map<Source, Integer> overlaps = new HashMap<>();
+    /** The leaders whose last answer left a partition unproved. */
+ private final Set<String> moving = new HashSet<>();
+
+ private final Map<Source, Integer> overlaps = new HashMap<>();
     /**
      * For the rounds that have had a partial answer. If their next questions counted as new, each would come just after a slow leader's
      * next call had left, and none would ever get a proof.
@@ -205,7 +209,10 @@ final class HubFeed {
 
     /** Takes a result for each of a request's items. */
     void take(Request request, List<Result> results, long nowNanos) {
-        if (request.overlaps()) {
+        if (request.source().isLeader()) {
+ moving.remove(request.source().leader());
+ }
+ if (request.overlaps()) {
             overlaps.merge(request.source(), -1, Integer::sum);
         } else {
             askedAtNanos.remove(request.source());
@@ -237,7 +244,7 @@ final class HubFeed {
 
     private void judgeFollower(Request request, long nowNanos) {
         boolean hasFailed = resting.contains(request.source());
-        if (hasFailed || nowNanos - request.madeNanos() >= SLOW_FOLLOWER_NANOS) {
+        if (!request.isAmidMove() && (hasFailed || nowNanos - request.madeNanos() >= SLOW_FOLLOWER_NANOS)) {
             sparedUntilNanos.put(request.source().leader(), nowNanos + FOLLOWERS_REST_NANOS);
         }
         for (Item item : request.items()) {
@@ -256,7 +263,10 @@ final class HubFeed {
         Span span = item.part().span();
         long from = item.part().pull().since();
         if (!answer.hasMore() && answer.proved().cardinality() < span.after().length) {
-            resting.add(request.source());
+ resting.add(request.source());
+ if (request.source().isLeader()) {
+ moving.add(request.source().leader());
+ }
         }
         if (item.only() != null) {
             // The question may have had a partial answer meanwhile. Its next one then waits for the same rows.
@@ -401,7 +411,7 @@ final class HubFeed {
             if (isOverlap) {
                 overlaps.merge(source, 1, Integer::sum);
             }
-            requests.add(new Request(this, source, lastQuestion, items, isOverlap, nowNanos));
+            requests.add(new Request(this, source, lastQuestion, items, isOverlap, moving.contains(source.leader()), nowNanos));
         }
     }
 }
