@@ -1,5 +1,7 @@
 package io.tidewater.reads.mirror;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TokenBucket;
 import java.util.HashMap;
@@ -18,11 +20,18 @@ final class HubChoice {
     /** As long as the budget takes to allow it again, so that one slow hub can be avoided all the time. */
     private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    // Under overload every hub is late now and then, and each change has leaders send their rows to one more.
-    private static final int SPARE_HEDGES = 1;
+    /** While most answers come this soon, a silent hub has been paused, and is back when it answers. */
+    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    // A prompt answer earns part of a hedge, and a slow one costs more. So there are none in a cluster that is full.
+    private static final double HEDGES_FOR_PROMPT = 0.25;
+    private static final double HEDGES_FOR_SLOW = -1;
+    private static final int MAX_EARNED_HEDGES = 5;
+
+    /** Under overload every hub is late now and then, and each change has leaders send their rows to one more. */
     private static final double HEDGES_PER_SECOND = 0.25;
 
-    /** Hubs that divide the leaders among them. If one is passed by, the others divide its leaders. */
+    /** Hubs that divide the leaders among them. If one is passed by, the next takes its leaders, since each further hub may be late too. */
     static final class Team {
         private final List<String> hubs;
         private final Map<String, List<String>> orders = new HashMap<>();
@@ -46,9 +55,11 @@ final class HubChoice {
         }
 
         List<String> orderFor(String leader) {
-            return orders.computeIfAbsent(
-                    leader,
-                    _ -> hubs.stream().sorted(Rendezvous.orderFor(leader)).toList());
+            return orders.computeIfAbsent(leader, _ -> {
+                List<String> order = new ArrayList<>(hubs);
+                Rendezvous.first(hubs, leader).ifPresent(first -> Collections.rotate(order, -hubs.indexOf(first)));
+                return order;
+            });
         }
     }
 
@@ -59,19 +70,30 @@ final class HubChoice {
     private final Map<String, Long> heardNanos = new HashMap<>();
     private final Set<String> gone = new HashSet<>();
     private final NodeWatch watch;
-    private final TokenBucket passes;
+    private final Set<String> paused = new HashSet<>();
+ private final TokenBucket passes;
+ private double earnedHedges = MAX_EARNED_HEDGES;
 
     HubChoice(String self, NodeWatch watch, Runnable onAvoid, long nowNanos) {
         this.watch = watch;
-        passes = new TokenBucket(SPARE_HEDGES, HEDGES_PER_SECOND, nowNanos);
+        passes = new TokenBucket(1, HEDGES_PER_SECOND, nowNanos);
 
         this.onAvoid = onAvoid;
         this.self = self;
     }
 
+    void answered(String hub, long askedNanos, long nowNanos) {
+        heard(hub, nowNanos);
+        earnedHedges = Math.clamp(
+                earnedHedges + (nowNanos - askedNanos < PROMPT_NANOS ? HEDGES_FOR_PROMPT : HEDGES_FOR_SLOW), 0, MAX_EARNED_HEDGES);
+    }
+
     void heard(String hub, long nowNanos) {
         heardNanos.put(hub, nowNanos);
         gone.remove(hub);
+ if (paused.remove(hub)) {
+ avoidedUntilNanos.remove(hub);
+ }
     }
 
     /** For how long a hub that was asked at some time has given no sign of life. */
@@ -81,12 +103,21 @@ final class HubChoice {
                 : Math.min(nowNanos - askedNanos, nowNanos - heardNanos.getOrDefault(hub, askedNanos));
     }
 
-    /** Whether a hub that is late with a question of that time may be avoided. One that may be just busy is charged to a budget. */
-    boolean mayAvoid(String hub, long askedNanos, long nowNanos) {
+    /** Avoids a hub that has been silent for so long about a question of that time, unless it may be just busy and the budget is spent. */
+    boolean tryAvoid(String hub, long askedNanos, long nowNanos) {
         long heardAtNanos = heardNanos.getOrDefault(hub, askedNanos - 2 * AVOID_NANOS);
         Long untilNanos = avoidedUntilNanos.get(hub);
         boolean isSilentSinceAvoided = untilNanos != null && untilNanos - AVOID_NANOS - heardAtNanos > 0;
-        return isAvoided(hub, nowNanos) || isSilentSinceAvoided || gone.contains(hub) || passes.tryTake(nowNanos);
+        if (!isAvoided(hub, nowNanos) && !isSilentSinceAvoided && !gone.contains(hub)) {
+            if (earnedHedges >= 1) {
+ earnedHedges--;
+                paused.add(hub);
+            } else if (!passes.tryTake(nowNanos)) {
+                return false;
+            }
+        }
+        avoid(hub, nowNanos);
+        return true;
     }
 
     /** Finds out whether the node of a hub that owes an answer from that time is gone. */

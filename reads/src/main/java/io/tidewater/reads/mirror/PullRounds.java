@@ -165,7 +165,7 @@ final class PullRounds {
             isSelfResting |= ask.hub.equals(hubs.self);
             return false;
         }
-        hubs.heard(ask.hub, nowNanos);
+        hubs.answered(ask.hub, ask.atNanos, nowNanos);
         if (!isOfThisRound || !isOpen()) {
             return false;
         }
@@ -227,8 +227,7 @@ final class PullRounds {
         for (Ask ask : pending) {
             if (!ask.isOverdue
                     && isSilent(ask, nowNanos, patienceNanos)
-                    && hubs.mayAvoid(ask.hub, ask.atNanos, nowNanos)) {
-                hubs.avoid(ask.hub, nowNanos);
+                    && hubs.tryAvoid(ask.hub, ask.atNanos, nowNanos)) {
                 ask.isOverdue = true;
             }
         }

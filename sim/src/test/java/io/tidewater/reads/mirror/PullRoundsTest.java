@@ -1,5 +1,6 @@
 package io.tidewater.reads.mirror;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.spi.cluster.Assignment;
@@ -134,7 +135,7 @@ class PullRoundsTest {
      * buffer holds a second, and hubs and mirrors wait for their threads for about as long.
      */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @ValueSource(longs = {1, 2, 3, 4, 5})
     void inASurgeRoundsGoOnAndTheLogIsReadAboutOnce(long seed) {
         HubSimulation simulation = new HubSimulation(seed, 18, false);
         simulation.bufferBytes = 64 << 10;
@@ -144,7 +145,8 @@ class PullRoundsTest {
         simulation.mirrorDelayMillis = 1_500;
 
         simulation.run(30_000);
-        assertThat(simulation.oldestRoundMillis()).isLessThan(10_000);
+        
+assertThat(simulation.oldestRoundMillis()).isLessThan(10_000);
         assertThat(simulation.passesPerRow()).isLessThan(1.5);
         assertThat(simulation.selfAsks).isZero();
 
@@ -187,6 +189,30 @@ class PullRoundsTest {
         stuck.add(new HeldQuestion(stuck.held().getFirst().question, "other", assignments.size(), 81, _ -> {}));
         stuck.tick();
         assertThat(stuck.due(assignments, 90, 10)).as("requests that overlap").isEmpty();
+    }
+
+    @Test
+    void followersThatCouldNotVouchInAMoveAreStillAskedForALateLeader() {
+        List<String> replicas = List.of("leader", "follower");
+        List<Assignment> assignments = List.of(new Assignment(1, "leader", 1, replicas, replicas));
+        List<PullProtocol.Result> unproved = List.of(PullProtocol.Result.of(answer(0, 0)));
+        HubFeed feed = feedWithQuestion(1);
+        feed.take(feed.due(assignments, 0, 10).getFirst(), unproved, 1);
+        HubFeed.Request ofFollower = feed.due(assignments, 1, 10).getFirst();
+        feed.take(ofFollower, Collections.nCopies(ofFollower.items().size(), unproved.getFirst()), 2);
+        feed.poll();
+
+        assertThat(feed.due(assignments, 3, 10)).extracting(request -> request.source().node()).containsExactly("leader");
+        assertThat(feed.due(assignments, 13, 10)).extracting(request -> request.source().node()).containsExactly("follower");
+    }
+
+    @Test
+    void amongRobbedMachinesNoHubHoldsUpARound() {
+        RobbedCluster cluster = new RobbedCluster(1, 6, 1.1).run(20);
+        
+
+        assertThat(cluster.readMillis(0.99)).isLessThan(145);
+        assertThat(cluster.leaderCalls / 20).isLessThan(8_600);
     }
 
     @Test
