@@ -95,11 +95,11 @@ final class PullServer {
     private List<Result> answerAll(List<Part> parts, List<CompletableFuture<PullLimit>> limits) {
         long beganNanos = System.nanoTime();
         Result[] results = new Result[parts.size()];
-        SharedPasses.Allowance allowance = new SharedPasses.Allowance();
-        for (int index : SharedPasses.nearestFirst(parts)) {
+        SharedPasses.Call call = new SharedPasses.Call(parts);
+ for (int index = call.next(); index >= 0; index = call.next()) {
             try {
                 results[index] =
-                        Result.of(answer(parts.get(index), limits.get(index).join(), allowance));
+                        Result.of(answer(parts.get(index), limits.get(index).join(), call));
             } catch (RuntimeException e) {
                 results[index] = Result.failed(e);
             }
@@ -108,7 +108,7 @@ final class PullServer {
         return List.of(results);
     }
 
-    private Answer answer(Part part, PullLimit limit, SharedPasses.Allowance allowance) {
+    private Answer answer(Part part, PullLimit limit, SharedPasses.Call call) {
         long now = System.nanoTime();
         HubFeed.Key key = SharedPasses.keyOf(part);
         TablePlacement table =
@@ -118,7 +118,7 @@ final class PullServer {
         }
         return passes.computeIfAbsent(
                         key, _ -> new SharedPasses(table.assignments().size(), budget, now))
-                .answer(part, limit, allowance, (wanted, since) -> read(key, wanted, since), now);
+                .answer(part, limit, call, (wanted, since) -> read(key, wanted, since), now);
     }
 
     private SharedPasses.Pass read(HubFeed.Key key, PositionRanges wanted, long since) {

@@ -1,5 +1,8 @@
 package io.tidewater.reads.mirror;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.Deque;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
@@ -43,11 +46,44 @@ final class SharedPasses {
         Pass read(PositionRanges wanted, long since);
     }
 
-    /** What one call may still cost. Its other parts get only what is kept, and are asked for again. */
-    static final class Allowance {
+    /** What one call may still cost, and where its parts stand. Those that it cannot afford get only what is kept, and are asked for again. */
+    static final class Call {
+        private final List<Part> parts;
+        private final Deque<Integer> nearestFirst;
         private long readBytes = 2 * MAX_ANSWER_BYTES;
         private long replyBytes = 2 * MAX_ANSWER_BYTES;
-        private int backlogs = 2;
+
+        /** Passes that were cut short. */
+        private int backlogs;
+
+        Call(List<Part> parts) {
+            this.parts = parts;
+            double[] starts = parts.stream()
+                    .mapToDouble(part -> part.pull().encodedSubject().subject.shardCount() == 1
+                            ? Double.MAX_VALUE
+                            : Arrays.stream(part.span().after()).average().orElse(0))
+                    .toArray();
+            nearestFirst = IntStream.range(0, parts.size())
+                    .boxed()
+                    .sorted(Comparator.comparingDouble(index -> -starts[index]))
+                    .collect(Collectors.toCollection(ArrayDeque::new));
+        }
+
+        /**
+         * The index of the part to answer next, or -1. Shared parts go first, and then those that are least behind. Once one proves to be
+         * far behind, the last goes first and picks the others up on its way, so that a backlog is read once for all.
+         */
+        int next() {
+            if (nearestFirst.isEmpty()) {
+                return -1;
+            }
+            boolean isShared = parts.get(nearestFirst.getFirst()).pull().encodedSubject().subject.shardCount() == 1;
+            return backlogs == 0 || isShared ? nearestFirst.removeFirst() : nearestFirst.removeLast();
+        }
+
+        private boolean mayRead() {
+            return readBytes > 0 && backlogs < 2;
+        }
     }
 
     private final PullBuffer.Budget budget;
@@ -74,42 +110,31 @@ final class SharedPasses {
         return part.shardCount() == 1 ? key : new HubFeed.Key(key.whole(), part.shardCount(), key.incarnation());
     }
 
-    /** The indexes of a call's parts, with the shared ones first and then those that are least behind. The others can then use their passes. */
-    static List<Integer> nearestFirst(List<Part> parts) {
-        double[] starts = parts.stream()
-                .mapToDouble(part -> part.pull().encodedSubject().subject.shardCount() == 1
-                        ? Double.MAX_VALUE
-                        : Arrays.stream(part.span().after()).average().orElse(0))
-                .toArray();
-        return IntStream.range(0, parts.size())
-                .boxed()
-                .sorted(Comparator.comparingDouble(index -> -starts[index]))
-                .toList();
-    }
+    
 
     boolean isIdle(long nowNanos) {
         return nowNanos - askedNanos > SHARING_NANOS;
     }
 
     /** The caller has made sure that the part's positions have survived. */
-    Answer answer(Part part, PullLimit limit, Allowance allowance, Log log, long nowNanos) {
+    Answer answer(Part part, PullLimit limit, Call call, Log log, long nowNanos) {
         askedNanos = nowNanos;
         earliest.note(part.pull().since(), nowNanos);
-        Walk walk = new Walk(part, limit.through(), allowance);
+        Walk walk = new Walk(part, limit.through(), call);
         if (!walk.upTo(walk.readEnds()).isEmpty()) {
             sharingUntilNanos = nowNanos + SHARING_NANOS;
         }
         for (int stops = 0; !walk.isDone() && walk.hasRoom(); stops++) {
             long[] stop = stops < MAX_STOPS ? walk.takeKept() : walk.through;
-            if (walk.isDone() || !walk.hasRoom() || allowance.readBytes <= 0 || allowance.backlogs == 0) {
+            if (walk.isDone() || !walk.hasRoom() || !call.mayRead()) {
                 break;
             }
             PositionRanges wanted = walk.upTo(stop);
             Pass pass = log.read(wanted, earliest.get());
             walk.take(pass);
-            allowance.readBytes -= keep(pass, nowNanos);
+            call.readBytes -= keep(pass, nowNanos);
             if (!pass.ranges().equals(wanted)) {
-                allowance.backlogs--;
+                call.backlogs++;
                 break;
             }
         }
@@ -138,7 +163,7 @@ final class SharedPasses {
         private final Part part;
         private final int[] partitions;
         private final int firstShard;
-        private final Allowance allowance;
+        private final Call call;
         private final List<Pass> taken = new ArrayList<>(1);
 
         // By partition. One that is not asked for is beyond every pass.
@@ -147,9 +172,9 @@ final class SharedPasses {
 
         private long sizeBytes;
 
-        Walk(Part part, long[] limits, Allowance allowance) {
+        Walk(Part part, long[] limits, Call call) {
             this.part = part;
-            this.allowance = allowance;
+            this.call = call;
             partitions = part.span().partitions();
             firstShard = part.pull().encodedSubject().subject.shard();
             Arrays.fill(at, Long.MAX_VALUE);
@@ -169,7 +194,7 @@ final class SharedPasses {
         }
 
         boolean hasRoom() {
-            return sizeBytes < MAX_ANSWER_BYTES && allowance.replyBytes > 0;
+            return sizeBytes < MAX_ANSWER_BYTES && call.replyBytes > 0;
         }
 
         PositionRanges upTo(long[] stop) {
@@ -209,7 +234,32 @@ final class SharedPasses {
                     stop[ranges.partition(range)] = Math.min(stop[ranges.partition(range)], ranges.after(range));
                 }
             }
+            long[] meeting = call.backlogs == 0 ? null : nextMeeting();
+            if (meeting != null) {
+                Arrays.setAll(meeting, partition -> Math.min(meeting[partition], stop[partition]));
+                if (!upTo(meeting).isEmpty()) {
+                    return meeting;
+                }
+            }
             return upTo(stop).isEmpty() ? through : stop;
+        }
+
+        /** By partition, where the next of the call's unanswered parts waits that is ahead of this one. */
+        private long @Nullable [] nextMeeting() {
+            for (int index : call.nearestFirst.reversed()) {
+                Part other = call.parts.get(index);
+                if (Arrays.equals(other.span().partitions(), partitions) && keyOf(other).equals(keyOf(part))) {
+                    long[] meeting = new long[ends.length];
+                    for (int place = 0; place < partitions.length; place++) {
+                        long position = other.span().after()[place];
+                        meeting[partitions[place]] = isSound(partitions[place], position) ? position : Position.NONE;
+                    }
+                    if (!upTo(meeting).isEmpty()) {
+                        return meeting;
+                    }
+                }
+            }
+            return null;
         }
 
         /** False if the pass does not begin at just its positions. */
@@ -220,7 +270,7 @@ final class SharedPasses {
             taken.add(pass);
             for (int shard = firstShard; shard < firstShard + part.shardCount(); shard++) {
                 sizeBytes += pass.byShard().get(shard).length;
-                allowance.replyBytes -= pass.byShard().get(shard).length;
+                call.replyBytes -= pass.byShard().get(shard).length;
             }
             return true;
         }

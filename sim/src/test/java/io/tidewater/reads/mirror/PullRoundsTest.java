@@ -137,24 +137,21 @@ class PullRoundsTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void inASurgeRoundsGoOnAndTheLogIsReadAboutOnce(long seed) {
-        HubSimulation simulation = new HubSimulation(seed, 18, false);
-        simulation.bufferBytes = 64 << 10;
-        simulation.vouchMillis = 30;
-        simulation.run(500).microsPerRow = 300;
-        simulation.hubDelayMillis = 1_200;
-        simulation.mirrorDelayMillis = 1_500;
-
-        simulation.run(30_000);
+        HubSimulation simulation = inSurge(seed, 300);
         
 assertThat(simulation.oldestRoundMillis()).isLessThan(10_000);
         assertThat(simulation.passesPerRow()).isLessThan(1.5);
         assertThat(simulation.selfAsks).isZero();
 
-        simulation.microsPerRow = 50;
-        simulation.hubDelayMillis = 0;
-        simulation.mirrorDelayMillis = 0;
-        simulation.run(5_000).longestRoundMillis = 0;
-        assertThat(simulation.run(1_000).oldestRoundMillis()).isLessThan(40);
+        assertThat(calmFor(simulation, 5_000).oldestRoundMillis()).isLessThan(40);
+    }
+
+    /** Twice the cost of that surge leaves the mirrors tens of seconds behind, each at its own positions. */
+    @Test
+    void mirrorsThatAreFarBehindCatchUpTogether() {
+        HubSimulation simulation = inSurge(1, 600);
+
+        assertThat(calmFor(simulation, 12_000).oldestRoundMillis()).isLessThan(40);
     }
 
     @Test
@@ -252,6 +249,25 @@ assertThat(simulation.oldestRoundMillis()).isLessThan(10_000);
         cursor.advance(span, new long[] {0}, BitSet.valueOf(new long[] {1}), false);
 
         assertThat(cursor.open.isEmpty()).isFalse();
+    }
+
+    private static HubSimulation inSurge(long seed, int microsPerRow) {
+        HubSimulation simulation = new HubSimulation(seed, 18, false);
+        simulation.bufferBytes = 64 << 10;
+        simulation.vouchMillis = 30;
+        simulation.run(500).microsPerRow = microsPerRow;
+        simulation.hubDelayMillis = 1_200;
+        simulation.mirrorDelayMillis = 1_500;
+        return simulation.run(30_000);
+    }
+
+    /** It then runs for the second that is measured. */
+    private static HubSimulation calmFor(HubSimulation simulation, int millis) {
+        simulation.microsPerRow = 50;
+        simulation.hubDelayMillis = 0;
+        simulation.mirrorDelayMillis = 0;
+        simulation.run(millis).longestRoundMillis = 0;
+        return simulation.run(1_000);
     }
 
     private static HubSimulation withBusyReplicas(int microsPerRow) {

@@ -32,6 +32,10 @@ final class SimulatedTable {
     static final int BATCH_ROWS = 4;
     static final int TIMES = 3;
     static final long INCARNATION = 1;
+
+/** Two seconds of a leader's rows, like the real limits in a surge. */
+ private static final int MAX_PASS_ROWS = 2_000;
+
     static final List<String> NODES = List.of("a", "b", "c", "d");
 
     record Row(int number, int shard, long time, int schemaVersion) {}
@@ -115,8 +119,8 @@ final class SimulatedTable {
                 request.source().node(), _ -> new Replica(new PullBuffer.Budget(bufferBytes), new HashMap<>()));
         List<Part> parts = request.items().stream().map(HubFeed.Item::part).toList();
         Result[] results = new Result[parts.size()];
-        SharedPasses.Allowance allowance = new SharedPasses.Allowance();
-        for (int index : SharedPasses.nearestFirst(parts)) {
+        SharedPasses.Call call = new SharedPasses.Call(parts);
+ for (int index = call.next(); index >= 0; index = call.next()) {
             Part part = parts.get(index);
             HubFeed.Key key = SharedPasses.keyOf(part);
             try {
@@ -131,7 +135,7 @@ final class SimulatedTable {
                 }
                 results[index] = Result.of(replica.passes()
                         .computeIfAbsent(key, _ -> new SharedPasses(PARTITIONS, replica.budget(), nowNanos))
-                        .answer(part, limit, allowance, (wanted, since) -> read(wanted, since, key), nowNanos));
+                        .answer(part, limit, call, (wanted, since) -> read(wanted, since, key), nowNanos));
             } catch (TidewaterException e) {
                 results[index] = Result.failed(e);
             }
@@ -154,6 +158,9 @@ final class SimulatedTable {
                         logs.get(partition).subMap(after, false, through, true).keySet());
                 ends.add(range == 0 ? through : after);
                 through = ends.get(random.nextInt(ends.size()));
+            }
+            if (!isFickle && Position.epoch(after) == Position.epoch(through)) {
+                through = Math.min(through, after + MAX_PASS_ROWS / wanted.size());
             }
             covered.add(partition, after, through);
             for (Row row : rows(partition, after, through)) {
