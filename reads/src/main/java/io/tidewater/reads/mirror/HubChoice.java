@@ -1,9 +1,9 @@
 package io.tidewater.reads.mirror;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TokenBucket;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,8 +71,8 @@ final class HubChoice {
     private final Set<String> gone = new HashSet<>();
     private final NodeWatch watch;
     private final Set<String> paused = new HashSet<>();
- private final TokenBucket passes;
- private double earnedHedges = MAX_EARNED_HEDGES;
+    private final TokenBucket passes;
+    private double earnedHedges = MAX_EARNED_HEDGES;
 
     HubChoice(String self, NodeWatch watch, Runnable onAvoid, long nowNanos) {
         this.watch = watch;
@@ -85,15 +85,17 @@ final class HubChoice {
     void answered(String hub, long askedNanos, long nowNanos) {
         heard(hub, nowNanos);
         earnedHedges = Math.clamp(
-                earnedHedges + (nowNanos - askedNanos < PROMPT_NANOS ? HEDGES_FOR_PROMPT : HEDGES_FOR_SLOW), 0, MAX_EARNED_HEDGES);
+                earnedHedges + (nowNanos - askedNanos < PROMPT_NANOS ? HEDGES_FOR_PROMPT : HEDGES_FOR_SLOW),
+                0,
+                MAX_EARNED_HEDGES);
     }
 
     void heard(String hub, long nowNanos) {
         heardNanos.put(hub, nowNanos);
         gone.remove(hub);
- if (paused.remove(hub)) {
- avoidedUntilNanos.remove(hub);
- }
+        if (paused.remove(hub)) {
+            avoidedUntilNanos.remove(hub);
+        }
     }
 
     /** For how long a hub that was asked at some time has given no sign of life. */
@@ -110,7 +112,7 @@ final class HubChoice {
         boolean isSilentSinceAvoided = untilNanos != null && untilNanos - AVOID_NANOS - heardAtNanos > 0;
         if (!isAvoided(hub, nowNanos) && !isSilentSinceAvoided && !gone.contains(hub)) {
             if (earnedHedges >= 1) {
- earnedHedges--;
+                earnedHedges--;
                 paused.add(hub);
             } else if (!passes.tryTake(nowNanos)) {
                 return false;

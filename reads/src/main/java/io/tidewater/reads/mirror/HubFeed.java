@@ -73,7 +73,13 @@ final class HubFeed {
      * @param isAmidMove whether the leader had just left a partition unproved. Its followers then seldom can prove it either
      */
     record Request(
-            HubFeed feed, Source source, long lastQuestion, List<Item> items, boolean overlaps, boolean isAmidMove, long madeNanos) {}
+            HubFeed feed,
+            Source source,
+            long lastQuestion,
+            List<Item> items,
+            boolean overlaps,
+            boolean isAmidMove,
+            long madeNanos) {}
 
     final Key key;
 
@@ -92,9 +98,9 @@ final class HubFeed {
     private final Set<Source> resting = new HashSet<>();
 
     /** The leaders whose last answer left a partition unproved. */
- private final Set<String> moving = new HashSet<>();
+    private final Set<String> moving = new HashSet<>();
 
- private final Map<Source, Integer> overlaps = new HashMap<>();
+    private final Map<Source, Integer> overlaps = new HashMap<>();
     /**
      * For the rounds that have had a partial answer. If their next questions counted as new, each would come just after a slow leader's
      * next call had left, and none would ever get a proof.
@@ -210,9 +216,9 @@ final class HubFeed {
     /** Takes a result for each of a request's items. */
     void take(Request request, List<Result> results, long nowNanos) {
         if (request.source().isLeader()) {
- moving.remove(request.source().leader());
- }
- if (request.overlaps()) {
+            moving.remove(request.source().leader());
+        }
+        if (request.overlaps()) {
             overlaps.merge(request.source(), -1, Integer::sum);
         } else {
             askedAtNanos.remove(request.source());
@@ -263,10 +269,10 @@ final class HubFeed {
         Span span = item.part().span();
         long from = item.part().pull().since();
         if (!answer.hasMore() && answer.proved().cardinality() < span.after().length) {
- resting.add(request.source());
- if (request.source().isLeader()) {
- moving.add(request.source().leader());
- }
+            resting.add(request.source());
+            if (request.source().isLeader()) {
+                moving.add(request.source().leader());
+            }
         }
         if (item.only() != null) {
             // The question may have had a partial answer meanwhile. Its next one then waits for the same rows.
@@ -411,7 +417,8 @@ final class HubFeed {
             if (isOverlap) {
                 overlaps.merge(source, 1, Integer::sum);
             }
-            requests.add(new Request(this, source, lastQuestion, items, isOverlap, moving.contains(source.leader()), nowNanos));
+            requests.add(new Request(
+                    this, source, lastQuestion, items, isOverlap, moving.contains(source.leader()), nowNanos));
         }
     }
 }

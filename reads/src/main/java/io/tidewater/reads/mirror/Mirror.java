@@ -303,11 +303,11 @@ final class Mirror implements MirrorMemory {
                 return;
             }
             if (failure != null || !isAsking) {
- if (answer != null) {
- puller.hubs.heard(ask.hub(), System.nanoTime());
- }
- return;
- }
+                if (answer != null) {
+                    puller.hubs.heard(ask.hub(), System.nanoTime());
+                }
+                return;
+            }
             if (rounds.take(ask, answer, System.nanoTime()) && answer != null) {
                 add(answer);
             }

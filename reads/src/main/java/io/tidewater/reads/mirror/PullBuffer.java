@@ -51,7 +51,9 @@ final class PullBuffer {
 
         void trim(long nowNanos) {
             while (!oldestFirst.isEmpty()
-                    && (usedBytes > maxBytes || nowNanos - oldestFirst.element().atNanos() > (oldestFirst.size() > RECENT_COUNT ? KEEP_NANOS : RECENT_NANOS))) {
+                    && (usedBytes > maxBytes
+                            || nowNanos - oldestFirst.element().atNanos()
+                                    > (oldestFirst.size() > RECENT_COUNT ? KEEP_NANOS : RECENT_NANOS))) {
                 Kept oldest = oldestFirst.remove();
                 oldest.from().remove();
                 usedBytes -= oldest.sizeBytes();
@@ -73,17 +75,17 @@ final class PullBuffer {
     private final Budget budget;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
     private final PullCursor ends;
-    
-// By partition: when it was last proved, and when it last had any answer.
- private final long[] pulledNanos;
- private final long[] answeredNanos;
+
+    // By partition: when it was last proved, and when it last had any answer.
+    private final long[] pulledNanos;
+    private final long[] answeredNanos;
 
     PullBuffer(int partitionCount, Budget budget) {
         this.budget = budget;
         ends = new PullCursor(new long[partitionCount]);
         Arrays.fill(ends.positions, UNKNOWN);
         pulledNanos = new long[partitionCount];
- answeredNanos = new long[partitionCount];
+        answeredNanos = new long[partitionCount];
     }
 
     /** Those of the partitions that have not been pulled lately start afresh, at these positions. */
@@ -92,7 +94,7 @@ final class PullBuffer {
                 partition >= 0;
                 partition = partitions.nextSetBit(partition + 1)) {
             if (ends.positions[partition] == UNKNOWN || nowNanos - answeredNanos[partition] > KEEP_NANOS) {
- answeredNanos[partition] = nowNanos;
+                answeredNanos[partition] = nowNanos;
                 ends.positions[partition] = positions[partition];
                 pulledNanos[partition] = nowNanos;
             }
@@ -126,7 +128,7 @@ final class PullBuffer {
         int moved = 0;
         for (int index = 0; index < partitions.length; index++) {
             answeredNanos[partitions[index]] = nowNanos;
- if (answer.proved().get(index)) {
+            if (answer.proved().get(index)) {
                 pulledNanos[partitions[index]] = nowNanos;
             }
             if (through[index] > after[index]) {

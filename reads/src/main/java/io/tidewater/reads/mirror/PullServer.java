@@ -96,7 +96,7 @@ final class PullServer {
         long beganNanos = System.nanoTime();
         Result[] results = new Result[parts.size()];
         SharedPasses.Call call = new SharedPasses.Call(parts);
- for (int index = call.next(); index >= 0; index = call.next()) {
+        for (int index = call.next(); index >= 0; index = call.next()) {
             try {
                 results[index] =
                         Result.of(answer(parts.get(index), limits.get(index).join(), call));

@@ -1,8 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.Deque;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
@@ -12,10 +9,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's passes over its log for one subject. Each makes the entries of all shards, and is kept for whoever asks for the same rows: a
@@ -77,7 +77,12 @@ final class SharedPasses {
             if (nearestFirst.isEmpty()) {
                 return -1;
             }
-            boolean isShared = parts.get(nearestFirst.getFirst()).pull().encodedSubject().subject.shardCount() == 1;
+            boolean isShared = parts.get(nearestFirst.getFirst())
+                            .pull()
+                            .encodedSubject()
+                            .subject
+                            .shardCount()
+                    == 1;
             return backlogs == 0 || isShared ? nearestFirst.removeFirst() : nearestFirst.removeLast();
         }
 
@@ -110,8 +115,6 @@ final class SharedPasses {
         return part.shardCount() == 1 ? key : new HubFeed.Key(key.whole(), part.shardCount(), key.incarnation());
     }
 
-    
-
     boolean isIdle(long nowNanos) {
         return nowNanos - askedNanos > SHARING_NANOS;
     }
@@ -121,11 +124,11 @@ final class SharedPasses {
         askedNanos = nowNanos;
         earliest.note(part.pull().since(), nowNanos);
         Walk walk = new Walk(part, limit.through(), call);
-        if (!walk.upTo(walk.readEnds()).isEmpty()) {
+        if (walk.wantsReadRows()) {
             sharingUntilNanos = nowNanos + SHARING_NANOS;
         }
         for (int stops = 0; !walk.isDone() && walk.hasRoom(); stops++) {
-            long[] stop = stops < MAX_STOPS ? walk.takeKept() : walk.through;
+            long[] stop = stops < MAX_STOPS && isSharing(nowNanos) ? walk.takeKept() : walk.through;
             if (walk.isDone() || !walk.hasRoom() || !call.mayRead()) {
                 break;
             }
@@ -141,6 +144,10 @@ final class SharedPasses {
         return walk.answer(limit.proved());
     }
 
+    private boolean isSharing(long nowNanos) {
+        return sharingUntilNanos - nowNanos > 0;
+    }
+
     /** Gives its size. */
     private long keep(Pass pass, long nowNanos) {
         PositionRanges ranges = pass.ranges();
@@ -151,7 +158,7 @@ final class SharedPasses {
         for (byte[] entries : pass.byShard()) {
             bytes += ITEM_BYTES + entries.length;
         }
-        if (sharingUntilNanos - nowNanos > 0) {
+        if (isSharing(nowNanos)) {
             kept.add(pass);
             budget.add(kept, bytes, nowNanos);
         }
@@ -205,6 +212,15 @@ final class SharedPasses {
             return ranges.build();
         }
 
+        boolean wantsReadRows() {
+            for (int partition : partitions) {
+                if (at[partition] < ends[partition] && isSound(partition, ends[partition])) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         /** Where the rows end that some pass has read. */
         long[] readEnds() {
             long[] stop = new long[ends.length];
@@ -248,7 +264,8 @@ final class SharedPasses {
         private long @Nullable [] nextMeeting() {
             for (int index : call.nearestFirst.reversed()) {
                 Part other = call.parts.get(index);
-                if (Arrays.equals(other.span().partitions(), partitions) && keyOf(other).equals(keyOf(part))) {
+                if (Arrays.equals(other.span().partitions(), partitions)
+                        && keyOf(other).equals(keyOf(part))) {
                     long[] meeting = new long[ends.length];
                     for (int place = 0; place < partitions.length; place++) {
                         long position = other.span().after()[place];

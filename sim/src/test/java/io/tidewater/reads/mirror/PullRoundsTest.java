@@ -1,10 +1,10 @@
 package io.tidewater.reads.mirror;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.spi.cluster.Assignment;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -138,8 +138,8 @@ class PullRoundsTest {
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void inASurgeRoundsGoOnAndTheLogIsReadAboutOnce(long seed) {
         HubSimulation simulation = inSurge(seed, 300);
-        
-assertThat(simulation.oldestRoundMillis()).isLessThan(10_000);
+
+        assertThat(simulation.oldestRoundMillis()).isLessThan(10_000);
         assertThat(simulation.passesPerRow()).isLessThan(1.5);
         assertThat(simulation.selfAsks).isZero();
 
@@ -199,14 +199,17 @@ assertThat(simulation.oldestRoundMillis()).isLessThan(10_000);
         feed.take(ofFollower, Collections.nCopies(ofFollower.items().size(), unproved.getFirst()), 2);
         feed.poll();
 
-        assertThat(feed.due(assignments, 3, 10)).extracting(request -> request.source().node()).containsExactly("leader");
-        assertThat(feed.due(assignments, 13, 10)).extracting(request -> request.source().node()).containsExactly("follower");
+        assertThat(feed.due(assignments, 3, 10))
+                .extracting(request -> request.source().node())
+                .containsExactly("leader");
+        assertThat(feed.due(assignments, 13, 10))
+                .extracting(request -> request.source().node())
+                .containsExactly("follower");
     }
 
     @Test
     void amongRobbedMachinesNoHubHoldsUpARound() {
         RobbedCluster cluster = new RobbedCluster(1, 6, 1.1).run(20);
-        
 
         assertThat(cluster.readMillis(0.99)).isLessThan(145);
         assertThat(cluster.leaderCalls / 20).isLessThan(8_600);

@@ -1,11 +1,12 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.core.Position;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.core.Position;
 import io.tidewater.reads.mirror.PullProtocol.Answer;
 import io.tidewater.reads.mirror.PullProtocol.Question;
 import io.tidewater.reads.mirror.PullProtocol.Result;
+import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.node.HedgeDelay;
 import java.util.ArrayList;
@@ -25,7 +26,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import io.tidewater.reads.rows.Subject;
 
 /**
  * The time of lookups among 60 leaders, six hubs and 30 readers whose hosts pause them, with the real {@link PullRounds} and {@link HubFeed}.
@@ -85,20 +85,23 @@ final class RobbedCluster {
                 .map(replicas -> new Assignment(1, replicas.getFirst(), 1, replicas, replicas))
                 .toList();
         assignments.forEach(assignment -> new Machine(assignment.leader(), 0.08));
-        List<String> names = IntStream.range(0, HUBS).mapToObj(index -> "h" + index).toList();
+        List<String> names =
+                IntStream.range(0, HUBS).mapToObj(index -> "h" + index).toList();
         for (int index = 0; index < READERS; index++) {
             readers.add(new Reader(new Machine("r" + index, 0.05)));
             hubs.put("r" + index, new SimulatedHub(machines.get("r" + index)));
         }
         names.forEach(name -> hubs.put(name, new SimulatedHub(new Machine(name, 0.14))));
-        
+
         for (int subject = 0; subject < TABLES * SHARDS; subject++) {
             List<SimulatedMirror> two = new ArrayList<>();
             for (int owner = 0; owner < 2; owner++) {
                 int size = names.size() / TEAMS;
                 int first = owner % TEAMS * size;
                 two.add(new SimulatedMirror(
-                        readers.get((2 * subject + owner) % READERS), subject, new HubChoice.Team(names.subList(first, first + size))));
+                        readers.get((2 * subject + owner) % READERS),
+                        subject,
+                        new HubChoice.Team(names.subList(first, first + size))));
             }
             owners.add(two);
         }
@@ -106,16 +109,30 @@ final class RobbedCluster {
     }
 
     /** Takes the median and the spread of the pauses, and prints the means of some seeds. */
- static void main(String[] arguments) {
+    static void main(String[] arguments) {
         double[] sums = new double[8];
         int seeds = 4;
         int seconds = 20;
         for (int seed = 1; seed <= seeds; seed++) {
-            RobbedCluster cluster = new RobbedCluster(seed, Double.parseDouble(arguments[0]), Double.parseDouble(arguments[1])).run(seconds);
-            double[] one = {cluster.readMillis(0.5), cluster.readMillis(0.9), cluster.readMillis(0.99), cluster.readMillis(0.999), (double) cluster.leaderCalls / seconds, (double) cluster.followerCalls / seconds, (double) cluster.questions / seconds, (double) cluster.ownParts / seconds};
+            RobbedCluster cluster = new RobbedCluster(
+                            seed, Double.parseDouble(arguments[0]), Double.parseDouble(arguments[1]))
+                    .run(seconds);
+            double[] one = {
+                cluster.readMillis(0.5),
+                cluster.readMillis(0.9),
+                cluster.readMillis(0.99),
+                cluster.readMillis(0.999),
+                (double) cluster.leaderCalls / seconds,
+                (double) cluster.followerCalls / seconds,
+                (double) cluster.questions / seconds,
+                (double) cluster.ownParts / seconds
+            };
             Arrays.setAll(sums, index -> sums[index] + one[index] / seeds);
         }
-        System.out.printf(Locale.ROOT, "p50 %.0f p90 %.0f p99 %.0f p99.9 %.0f ms; a second: %.0f leaders %.0f followers %.0f questions %.0f own parts%n", Arrays.stream(sums).boxed().toArray());
+        System.out.printf(
+                Locale.ROOT,
+                "p50 %.0f p90 %.0f p99 %.0f p99.9 %.0f ms; a second: %.0f leaders %.0f followers %.0f questions %.0f own parts%n",
+                Arrays.stream(sums).boxed().toArray());
     }
 
     RobbedCluster run(int seconds) {
@@ -169,7 +186,8 @@ final class RobbedCluster {
         Machine replica = machines.get(source.node());
         Runnable answer = () -> {
             replica.work(PART_NANOS * items.size());
-            List<Result> results = items.stream().map(item -> answer(item.part())).toList();
+            List<Result> results =
+                    items.stream().map(item -> answer(item.part())).toList();
             replica.send(hub, () -> hear.accept(results));
         };
         if (source.isLeader()) {
@@ -214,7 +232,8 @@ final class RobbedCluster {
             while (resumesNanos <= now) {
                 pausedNanos = resumesNanos + (long) (MILLI * meanRunMillis * pauses.nextExponential());
                 resumesNanos = pausedNanos
-                        + (long) (MILLI * Math.min(300, medianPauseMillis * Math.exp(pauseSpread * pauses.nextGaussian())));
+                        + (long) (MILLI
+                                * Math.min(300, medianPauseMillis * Math.exp(pauseSpread * pauses.nextGaussian())));
             }
             return pausedNanos < now;
         }
@@ -259,7 +278,8 @@ final class RobbedCluster {
 
         void ask(Question question, Machine asker, Consumer<Result> hear) {
             HubFeed feed = feeds.computeIfAbsent(
-                    keys.computeIfAbsent(question.pull(), HubFeed.Key::of), key -> new HubFeed(key, LEADERS, budget, new NodeWatch(_ -> 0), now));
+                    keys.computeIfAbsent(question.pull(), HubFeed.Key::of),
+                    key -> new HubFeed(key, LEADERS, budget, new NodeWatch(_ -> 0), now));
             feed.add(new HeldQuestion(
                     question, asker.name, LEADERS, now, result -> machine.send(asker, () -> hear.accept(result))));
             feed.reply(now, false);
@@ -289,8 +309,11 @@ final class RobbedCluster {
             Map<HubFeed.Source, List<HubFeed.Request>> calls = new LinkedHashMap<>();
             for (HubFeed feed : some) {
                 feed.reply(now, false);
-                for (HubFeed.Request request : feed.held().isEmpty() ? List.<HubFeed.Request>of() : feed.due(assignments, now, delay.nanos())) {
-                    calls.computeIfAbsent(request.source(), _ -> new ArrayList<>()).add(request);
+                for (HubFeed.Request request : feed.held().isEmpty()
+                        ? List.<HubFeed.Request>of()
+                        : feed.due(assignments, now, delay.nanos())) {
+                    calls.computeIfAbsent(request.source(), _ -> new ArrayList<>())
+                            .add(request);
                 }
             }
             calls.forEach((source, requests) -> call(source, requests, onAnswer));
@@ -298,19 +321,28 @@ final class RobbedCluster {
         }
 
         void call(HubFeed.Source source, List<HubFeed.Request> requests, Runnable onAnswer) {
-            List<HubFeed.Item> items = requests.stream().flatMap(request -> request.items().stream()).toList();
+            List<HubFeed.Item> items = requests.stream()
+                    .flatMap(request -> request.items().stream())
+                    .toList();
             leaderCalls += source.isLeader() ? 1 : 0;
             followerCalls += source.isLeader() ? 0 : 1;
             ownParts += (int) items.stream().filter(item -> item.only() != null).count();
-            machine.send(machines.get(source.node()), () -> serve(machine, source, items, results -> {
-                onAnswer.run();
-                int from = 0;
-                for (HubFeed.Request request : requests) {
-                    request.feed().take(request, results.subList(from, from + request.items().size()), now);
-                    from += request.items().size();
-                }
-                advance(requests.stream().map(HubFeed.Request::feed).toList(), () -> {});
-            }));
+            machine.send(
+                    machines.get(source.node()),
+                    () -> serve(machine, source, items, results -> {
+                        onAnswer.run();
+                        int from = 0;
+                        for (HubFeed.Request request : requests) {
+                            request.feed()
+                                    .take(
+                                            request,
+                                            results.subList(
+                                                    from, from + request.items().size()),
+                                            now);
+                            from += request.items().size();
+                        }
+                        advance(requests.stream().map(HubFeed.Request::feed).toList(), () -> {});
+                    }));
         }
 
         void pollBy(long atNanos) {
@@ -380,7 +412,10 @@ final class RobbedCluster {
             this.team = team;
             List<Column> columns = List.of(new Column(3, "k", ColumnType.BIGINT, true));
             pull = new MirrorProtocol.Pull(
-                    EncodedSubject.of(new Subject(subject / SHARDS, 1, 0, null, columns, 0, -1, subject % SHARDS, SHARDS)), 1, 0);
+                    EncodedSubject.of(
+                            new Subject(subject / SHARDS, 1, 0, null, columns, 0, -1, subject % SHARDS, SHARDS)),
+                    1,
+                    0);
             long[] start = new long[LEADERS];
             Arrays.fill(start, Position.of(1, 0));
             rounds = new PullRounds(start, reader.choice);
@@ -432,9 +467,9 @@ final class RobbedCluster {
 
         void hear(PullRounds.Ask ask, Result result) {
             if (!rounds.isOpen()) {
- reader.choice.heard(ask.hub(), now);
- return;
- }
+                reader.choice.heard(ask.hub(), now);
+                return;
+            }
             rounds.take(ask, result.answer(), now);
             if (!isHalfDone && !current.isEmpty() && rounds.isHalfDone()) {
                 isHalfDone = true;

@@ -33,8 +33,8 @@ final class SimulatedTable {
     static final int TIMES = 3;
     static final long INCARNATION = 1;
 
-/** Two seconds of a leader's rows, like the real limits in a surge. */
- private static final int MAX_PASS_ROWS = 2_000;
+    /** Two seconds of a leader's rows, like the real limits in a surge. */
+    private static final int MAX_PASS_ROWS = 2_000;
 
     static final List<String> NODES = List.of("a", "b", "c", "d");
 
@@ -120,7 +120,7 @@ final class SimulatedTable {
         List<Part> parts = request.items().stream().map(HubFeed.Item::part).toList();
         Result[] results = new Result[parts.size()];
         SharedPasses.Call call = new SharedPasses.Call(parts);
- for (int index = call.next(); index >= 0; index = call.next()) {
+        for (int index = call.next(); index >= 0; index = call.next()) {
             Part part = parts.get(index);
             HubFeed.Key key = SharedPasses.keyOf(part);
             try {
