@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,7 @@ class ManyGapsTest {
     private static final int ROWS = 12;
 
     private final AtomicLong stepped = new AtomicLong();
+    private final Set<Long> soughtHot = ConcurrentHashMap.newKeySet();
     private volatile CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
 
     private final Interposer interposer = new Interposer() {
@@ -31,6 +34,9 @@ class ManyGapsTest {
                 long last = wanted.isEmpty() ? 0 : Position.index(wanted.through(0));
                 if (isOn("stage-step")) {
                     stepped.set(last);
+                }
+                if (isOn("stage-gaps")) {
+                    soughtHot.add(last);
                 }
                 return last % 2 == 1 && (isOn("stage-step") || isOn("stage-gaps"))
                         ? real.pin((long) arguments[0], PositionRanges.EMPTY)
@@ -75,6 +81,7 @@ class ManyGapsTest {
         long before = catchUps(cluster);
         released = new CompletableFuture<>();
         stepped.set(0);
+        soughtHot.clear();
         String token = "";
         try {
             for (int row = 0; row < ROWS; row++) {
@@ -88,6 +95,7 @@ class ManyGapsTest {
         await(cluster, token, stage);
         // The first gap may have been planned before the others were there.
         assertThat(catchUps(cluster) - before).isBetween(1L, 2L);
+        assertThat(soughtHot).as("later gaps are sought in the hot tier first").contains(ROWS + 1L);
     }
 
     private static String write(InProcessCluster cluster, String table, int sequence, String level, int n) {

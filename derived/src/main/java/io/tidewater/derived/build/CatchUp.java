@@ -122,14 +122,26 @@ final class CatchUp implements Task.Step {
         return 0;
     }
 
+    /** Later gaps do not wait for one that needs files, or their rows would leave the hot tier too. */
     private @Nullable Piece buildFromHotTier() throws IOException {
-        for (PositionRanges group : state.byGroup(unplanned().onlyPartitions(this::wantsNewRows))) {
-            Piece piece = maker.buildFromHotTier(group);
-            if (piece != null) {
-                return piece;
+        PositionRanges left = allUnplanned();
+        while (!left.isEmpty()) {
+            PositionRanges first = DerivationState.firstOfEach(left);
+            for (PositionRanges group : state.byGroup(first)) {
+                Piece piece = maker.buildFromHotTier(group);
+                if (piece != null) {
+                    return piece;
+                }
             }
+            left = left.minus(first);
         }
         return null;
+    }
+
+    /** Every gap of the partitions that have not failed, and have no steps planned. */
+    private PositionRanges allUnplanned() {
+        Set<Integer> partitions = partitionsOf(unplanned().onlyPartitions(this::wantsNewRows));
+        return state.certainGaps().onlyPartitions(partitions::contains);
     }
 
     private void fillFromFiles() throws IOException {
@@ -161,8 +173,7 @@ final class CatchUp implements Task.Step {
      * so one scan serves them all. It returns whether it has filled any.
      */
     private boolean fillSmallGaps() throws IOException {
-        Set<Integer> partitions = partitionsOf(unplanned().onlyPartitions(this::wantsNewRows));
-        PositionRanges all = state.certainGaps().onlyPartitions(partitions::contains);
+        PositionRanges all = allUnplanned();
         PositionRanges few = needsManyPieces(all) ? history.measure(all).firstWithin(stepRows) : PositionRanges.EMPTY;
         if (!needsManyPieces(few)) {
             return false;
@@ -181,6 +192,7 @@ final class CatchUp implements Task.Step {
             if (e.code().isTransient()) {
                 throw e;
             }
+            stepRows = e.code() == ErrorCode.TOO_LARGE ? Math.max(1, stepRows / 4) : stepRows;
             return false;
         }
         return !left.equals(few);

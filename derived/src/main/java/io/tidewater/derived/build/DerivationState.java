@@ -282,7 +282,10 @@ public final class DerivationState {
 
     /** The first of those in each partition. */
     synchronized PositionRanges gapsToFill() {
-        PositionRanges all = certainGaps();
+        return firstOfEach(certainGaps());
+    }
+
+    static PositionRanges firstOfEach(PositionRanges all) {
         PositionRanges.Builder first = new PositionRanges.Builder();
         for (int range = 0; range < all.size(); range++) {
             if (range == 0 || all.partition(range - 1) != all.partition(range)) {
@@ -314,10 +317,12 @@ public final class DerivationState {
         int gap = 0;
         for (int at = 0; at < some.size(); at++) {
             int partition = some.partition(at);
-            while (gap < gaps.size() && gaps.partition(gap) < partition) {
+            while (gap < gaps.size()
+                    && (gaps.partition(gap) < partition
+                            || (gaps.partition(gap) == partition && gaps.through(gap) <= some.after(at)))) {
                 gap++;
             }
-            // A step takes the start of its partition's first gap.
+            // A step may take only a part of its gap.
             long end = gap < gaps.size() && gaps.partition(gap) == partition
                     ? Math.max(gaps.through(gap), some.through(at))
                     : some.through(at);

@@ -84,14 +84,14 @@ final class HistoricalRows {
         }
     }
 
-    /** Reads the ranges once, so that any number of pieces can be made of them. */
+    /** Reads the ranges once, so that any number of pieces can be made of them. It fails with TOO_LARGE beyond a full piece. */
     Copy copy(PositionRanges ranges) throws IOException {
         TableDefinition table = maker.table();
         Cut cut = cutThrough(ranges, table, floors(table.id()));
         List<Column> columns = SpooledRows.columnsFor(kind.inputColumns(table));
         try (BatchStream rows =
                 parts.scans().scan(new ScanRequest(cut, ranges, columns, List.of(), null), PieceMaker.workDeadline())) {
-            return new Copy(maker.spool(rows, columns), table, cut.floors().highest());
+            return new Copy(maker.spool(rows, columns, kind.limits().fullBytes()), table, cut.floors().highest());
         }
     }
 

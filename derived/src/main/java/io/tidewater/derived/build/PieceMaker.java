@@ -1,6 +1,7 @@
 package io.tidewater.derived.build;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -171,8 +172,15 @@ public final class PieceMaker {
 
     /** A local copy of some of the table's rows, which can be read again in parts. */
     Piece spool(BatchStream rows, List<Column> columns) throws IOException {
+        return spool(rows, columns, Long.MAX_VALUE);
+    }
+
+    Piece spool(BatchStream rows, List<Column> columns, long maxBytes) throws IOException {
         try (PieceWriter out = new PieceWriter(columns, parts.cache()::scratchFile, null)) {
             for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                if (out.sizeBytes() > maxBytes) {
+                    throw new TidewaterException(ErrorCode.TOO_LARGE, "These rows are too many for one copy");
+                }
                 out.addInOrder(batch);
             }
             return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0);
