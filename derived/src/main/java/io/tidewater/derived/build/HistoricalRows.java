@@ -91,7 +91,10 @@ final class HistoricalRows {
         List<Column> columns = SpooledRows.columnsFor(kind.inputColumns(table));
         try (BatchStream rows =
                 parts.scans().scan(new ScanRequest(cut, ranges, columns, List.of(), null), PieceMaker.workDeadline())) {
-            return new Copy(maker.spool(rows, columns, kind.limits().fullBytes()), table, cut.floors().highest());
+            return new Copy(
+                    maker.spool(rows, columns, kind.limits().fullBytes()),
+                    table,
+                    cut.floors().highest());
         }
     }
 
