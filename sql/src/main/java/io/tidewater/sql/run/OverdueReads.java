@@ -18,19 +18,25 @@ import org.jspecify.annotations.Nullable;
  * Watches a node's short reads from a thread that does nothing else, since those of their paths are late just when the reads are. A read
  * ends at its deadline, whatever it waits for. Before that, one that is late may try the next path as well, and keeps its place in the first.
  *
- * <p>The whole cluster has only a few second tries under way, so there are fewer each second the longer they take. Any thread may call.
+ * <p>The whole cluster has only a few second tries under way, so there are fewer each second the longer they take. There are next to
+ * none while they do not come first. Any thread may call.
  */
 final class OverdueReads {
     static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     static final int TRIES_IN_CLUSTER = 48;
 
-    private static final long TICK_MILLIS = 100;
+    /** After a try that was in vain, its node rests so many times as long as that took. */
+ private static final int REST_FACTOR = 10;
+
+ private static final long MAX_VAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+ private static final long TICK_MILLIS = 100;
 
     /** A path's own error says more, and comes at about the deadline. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
 
-    /** Starts the second try, if the read has use for one, and gives its end. */
-    interface SecondTry extends Supplier<CompletableFuture<Void>> {}
+    /** Starts the second try, if the read has use for one, and gives whether it has answered first. */
+    interface SecondTry extends Supplier<CompletableFuture<Boolean>> {}
 
     private static final class Watched {
         final long beganNanos;
@@ -128,13 +134,16 @@ final class OverdueReads {
             return;
         }
         read.secondTry = null;
-        CompletableFuture<?> end = CompletableFuture.completedFuture(secondTry).thenCompose(SecondTry::get);
+        CompletableFuture<Boolean> end = CompletableFuture.completedFuture(secondTry).thenCompose(SecondTry::get);
         tries.incrementAndGet();
-        end.whenComplete((_, _) -> {
+        end.whenComplete((wasFirst, _) -> {
             // Among many nodes each has only part of a place, and rests for the others' share of the time.
             long endNanos = clockNanos.getAsLong();
-            restUntilNanos =
-                    endNanos + (endNanos - nowNanos) * Math.max(0, nodes - TRIES_IN_CLUSTER) / TRIES_IN_CLUSTER;
+            long restNanos = (endNanos - nowNanos) * Math.max(0, nodes - TRIES_IN_CLUSTER) / TRIES_IN_CLUSTER;
+            restNanos += Boolean.TRUE.equals(wasFirst) ? 0 : REST_FACTOR * Math.min(endNanos - nowNanos, MAX_VAIN_NANOS);
+            if (endNanos + restNanos - restUntilNanos > 0) {
+ restUntilNanos = endNanos + restNanos;
+ }
             tries.decrementAndGet();
         });
     }

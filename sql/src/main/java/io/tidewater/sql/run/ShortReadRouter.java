@@ -216,10 +216,10 @@ public final class ShortReadRouter implements ShortReads {
         }
 
         /** To the last route, while it still waits for an earlier one. If that declines it, it only goes on waiting. */
-        private CompletableFuture<Void> alsoOffer(CompletableFuture<Optional<QueryPage>> result) {
+        private CompletableFuture<Boolean> alsoOffer(CompletableFuture<Optional<QueryPage>> result) {
             Wait first = waiting;
             if (first == null || first.running().isDone()) {
-                return CompletableFuture.completedFuture(null);
+                return CompletableFuture.completedFuture(false);
             }
             CachedPlan plan = first.plan();
             Route route = routesOf(plan, first.statement().sql()).getLast();
@@ -229,10 +229,12 @@ public final class ShortReadRouter implements ShortReads {
                     .thenCompose(answer -> !result.isDone() && hasTokens(answer, plan.table)
                             ? finish(route, plan.table, answer.orElseThrow())
                             : DECLINED)
-                    .thenAccept(page -> {
-                        if (page.isPresent() && result.complete(page)) {
+                    .thenApply(page -> {
+                        boolean isFirst = page.isPresent() && result.complete(page);
+                        if (isFirst) {
                             first.running().cancel(false);
                         }
+                        return isFirst;
                     });
         }
 

@@ -14,12 +14,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OverdueReadsTest {
     private static final long MILLI = 1_000_000;
 
-    private record Try(long endNanos, CompletableFuture<Void> end) {}
+    private record Try(long endNanos, CompletableFuture<Boolean> end) {}
 
     private final Queue<Runnable> ticks = new ArrayDeque<>();
     private final Queue<Try> tries = new ArrayDeque<>();
     private long now;
     private int tryCount;
+    private boolean comeFirst = true;
 
     @Test
     void aReadEndsAtItsDeadlineThoughItsPathIsStuck() {
@@ -52,6 +53,18 @@ class OverdueReadsTest {
     @ParameterizedTest
     @CsvSource({"12, 200", "12, 2000", "300, 200", "300, 2000"})
     void theClusterHasAsManySecondTriesUnderWayHoweverLongTheyTake(int nodes, int tryMillis) {
+        assertThat(meanTriesInCluster(nodes, tryMillis))
+                .isBetween(0.9 * OverdueReads.TRIES_IN_CLUSTER, 1.05 * OverdueReads.TRIES_IN_CLUSTER);
+    }
+
+    @Test
+    void triesThatDoNotComeFirstAddLittleLoad() {
+        comeFirst = false;
+
+        assertThat(meanTriesInCluster(12, 1_000)).isBetween(1.0, 0.1 * OverdueReads.TRIES_IN_CLUSTER);
+    }
+
+    private double meanTriesInCluster(int nodes, int tryMillis) {
         OverdueReads reads = new OverdueReads(() -> nodes, () -> now, ticks::add);
         int millis = 200_000;
         while (now < millis * MILLI) {
@@ -61,13 +74,12 @@ class OverdueReadsTest {
             pass(100);
         }
 
-        assertThat((double) tryCount * tryMillis / millis * nodes)
-                .isBetween(0.9 * OverdueReads.TRIES_IN_CLUSTER, 1.05 * OverdueReads.TRIES_IN_CLUSTER);
+        return (double) tryCount * tryMillis / millis * nodes;
     }
 
-    private CompletableFuture<Void> tryFor(int millis) {
+    private CompletableFuture<Boolean> tryFor(int millis) {
         tryCount++;
-        CompletableFuture<Void> end = new CompletableFuture<>();
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
         tries.add(new Try(now + millis * MILLI, end));
         return end;
     }
@@ -76,7 +88,7 @@ class OverdueReadsTest {
         for (int tick = 0; tick < millis / 100; tick++) {
             now += 100 * MILLI;
             while (!tries.isEmpty() && tries.element().endNanos() <= now) {
-                tries.remove().end().complete(null);
+                tries.remove().end().complete(comeFirst);
             }
             if (!ticks.isEmpty()) {
                 ticks.remove().run();
