@@ -88,7 +88,7 @@ final class HubFeed {
     private final EarliestTime earliest;
     private final LedSets leaders = new LedSets();
     private final LeaderPatience patience = new LeaderPatience();
-    private final LeaderPace pace = new LeaderPace();
+    private final LeaderPace pace;
     private final List<HeldQuestion> held = new ArrayList<>();
 
     /** A source has one request at a time, beside a few that overlap, which bounds what waits for a frozen node. */
@@ -120,6 +120,7 @@ final class HubFeed {
 
     HubFeed(Key key, int partitionCount, PullBuffer.Budget budget, NodeWatch watch, long nowNanos) {
         this.watch = watch;
+        pace = new LeaderPace(nowNanos);
         this.key = key;
         buffer = new PullBuffer(partitionCount, budget);
         questionNanos = nowNanos;

@@ -11,9 +11,18 @@ import java.util.concurrent.TimeUnit;
 final class LeaderPace {
     private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final double OFTEN = 0.15;
 
     /** By leader, when its last call ended, if that was slow. */
     private final Map<String, Long> slowCalls = new HashMap<>();
+
+    private final RecentShare busy;
+    private long busyNanos;
+    private boolean wasBusy;
+
+    LeaderPace(long nowNanos) {
+        busy = new RecentShare(MEMORY_NANOS / 2, nowNanos);
+    }
 
     void note(String leader, long tookNanos, long nowNanos) {
         if (tookNanos >= BUSY_NANOS) {
@@ -23,8 +32,17 @@ final class LeaderPace {
         }
     }
 
-    /** Whether at least two and a third of so many leaders were slow. */
+    /** Whether many of so many leaders are slow, or often have been. A full leader is still prompt now and then. */
     boolean isBusy(int leaderCount, long nowNanos) {
+        if (wasBusy) {
+            busy.held(Math.max(busyNanos, nowNanos - BUSY_NANOS), nowNanos);
+        }
+        wasBusy = areManySlow(leaderCount, nowNanos);
+        busyNanos = nowNanos;
+        return wasBusy || busy.at(nowNanos) > OFTEN;
+    }
+
+    private boolean areManySlow(int leaderCount, long nowNanos) {
         if (slowCalls.size() < 2) {
             return false;
         }

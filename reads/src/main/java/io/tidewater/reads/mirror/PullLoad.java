@@ -9,26 +9,20 @@ import java.util.concurrent.TimeUnit;
  */
 final class PullLoad {
     private static final double MAX_USED_SHARE = 0.2;
-    private static final double MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private volatile double usedShare;
-    private volatile long notedNanos;
+    private final RecentShare used;
 
     PullLoad(long nowNanos) {
-        notedNanos = nowNanos;
+        used = new RecentShare(MEMORY_NANOS, nowNanos);
     }
 
     /** It has answered a call between these times. */
     void used(long fromNanos, long toNanos) {
-        usedShare = 1 - (1 - shareAt(fromNanos)) * Math.exp((fromNanos - toNanos) / MEMORY_NANOS);
-        notedNanos = toNanos;
+        used.held(fromNanos, toNanos);
     }
 
     boolean hasSpareTime(long nowNanos) {
-        return shareAt(nowNanos) <= MAX_USED_SHARE;
-    }
-
-    private double shareAt(long nanos) {
-        return usedShare * Math.exp(Math.min(0, notedNanos - nanos) / MEMORY_NANOS);
+        return used.at(nowNanos) <= MAX_USED_SHARE;
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.reads.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -213,6 +214,22 @@ class PullRoundsTest {
 
         assertThat(cluster.readMillis(0.99)).isLessThan(145);
         assertThat(cluster.leaderCalls / 20).isLessThan(8_600);
+    }
+
+    @Test
+    void aClusterThatIsOftenBusyStaysSoThroughAPromptCallButOnePauseIsForgotten() {
+        long milli = 1_000_000;
+        LeaderPace pace = new LeaderPace(0);
+        List<Boolean> verdicts = new ArrayList<>();
+        for (long now = 0; now < 3_000 * milli; now += 100 * milli) {
+            pace.note("a", 100 * milli, now);
+            pace.note("b", 100 * milli, now);
+            pace.isBusy(3, now);
+            pace.note("a", milli, now + 50 * milli);
+            verdicts.add(pace.isBusy(3, now + 50 * milli));
+        }
+
+        assertThat(verdicts).startsWith(false).endsWith(true);
     }
 
     @Test

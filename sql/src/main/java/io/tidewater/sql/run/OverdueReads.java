@@ -26,11 +26,11 @@ final class OverdueReads {
     static final int TRIES_IN_CLUSTER = 48;
 
     /** After a try that was in vain, its node rests so many times as long as that took. */
- private static final int REST_FACTOR = 10;
+    private static final int REST_FACTOR = 10;
 
- private static final long MAX_VAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_VAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
- private static final long TICK_MILLIS = 100;
+    private static final long TICK_MILLIS = 100;
 
     /** A path's own error says more, and comes at about the deadline. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
@@ -134,16 +134,18 @@ final class OverdueReads {
             return;
         }
         read.secondTry = null;
-        CompletableFuture<Boolean> end = CompletableFuture.completedFuture(secondTry).thenCompose(SecondTry::get);
+        CompletableFuture<Boolean> end =
+                CompletableFuture.completedFuture(secondTry).thenCompose(SecondTry::get);
         tries.incrementAndGet();
         end.whenComplete((wasFirst, _) -> {
             // Among many nodes each has only part of a place, and rests for the others' share of the time.
             long endNanos = clockNanos.getAsLong();
             long restNanos = (endNanos - nowNanos) * Math.max(0, nodes - TRIES_IN_CLUSTER) / TRIES_IN_CLUSTER;
-            restNanos += Boolean.TRUE.equals(wasFirst) ? 0 : REST_FACTOR * Math.min(endNanos - nowNanos, MAX_VAIN_NANOS);
+            restNanos +=
+                    Boolean.TRUE.equals(wasFirst) ? 0 : REST_FACTOR * Math.min(endNanos - nowNanos, MAX_VAIN_NANOS);
             if (endNanos + restNanos - restUntilNanos > 0) {
- restUntilNanos = endNanos + restNanos;
- }
+                restUntilNanos = endNanos + restNanos;
+            }
             tries.decrementAndGet();
         });
     }
