@@ -27,8 +27,8 @@ The failures leave out the 16 to 29 searches that were open on the killed node. 
 | Gaps too | Only once new rows have filled the stage. Otherwise every failover would refuse everyday writes |
 | Pieces that are not saved | No. They grow in an outage of the store, in which writes must go on |
 
-**Sharing.** A cache of tested rows was not built. The index's own step is that shared work already, so a search waits for it whenever its own part would take over 25 ms.
-At the peak that raised the median search from 30 to 80 ms. At 0.3 of it nothing changed.
+**Sharing.** A cache of tested rows was not built. The index's own step is that shared work already, so a search waits for it whenever its own part would take over 10 ms of CPU.
+The runs above had 25 ms of the clock. At the peak that raised the median search from 30 to 80 ms, and at 0.3 of it nothing changed. But in a surge of short notes on full nodes, 8 to 12 reads a second waited, for steps that mostly waited for a core.
 
 ## What went wrong
 

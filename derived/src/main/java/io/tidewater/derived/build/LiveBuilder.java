@@ -3,6 +3,8 @@ package io.tidewater.derived.build;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.spi.task.Task;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.function.Consumer;
 
 /**
@@ -11,6 +13,8 @@ import java.util.function.Consumer;
  * {@link CatchUp}.
  */
 final class LiveBuilder implements Task.Step {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final StepTargets marks;
     private final DerivationState state;
     private final PieceMaker maker;
@@ -56,11 +60,12 @@ final class LiveBuilder implements Task.Step {
         if (mark == null) {
             return Task.SLEEP;
         }
+        long cpuBefore = THREADS.getCurrentThreadCpuTime();
         Piece piece = maker.buildFromHotTier(state.slice(mark).onlyPartitions(catchUp::wantsNewRows));
         if (piece != null) {
             long rows = CatchUpRanges.rowsAtLeast(piece.ranges());
             append.accept(piece);
-            marks.noteProgress(rows);
+            marks.noteProgress(rows, THREADS.getCurrentThreadCpuTime() - cpuBefore);
             if (rowsUpTo(mark) > 0) {
                 return 0;
             }

@@ -18,8 +18,8 @@ public final class ReadWaits {
     /** A read needs no turn for this share of the hot rows that it may take. */
     static final int FREE_TAIL_DIVISOR = 16;
 
-    /** A search leaves rows to the stage if that would take longer than this for them. */
-    private static final long DEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    /** A search leaves rows to the stage if that would take more CPU than this for them. */
+    private static final long DEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     record Steps(StepTargets marks, LiveBuilder live, Task task) {}
 
@@ -99,7 +99,7 @@ public final class ReadWaits {
     private boolean isLeftToSteps(long[] cut) {
         long rows = live.rowsUpTo(cut);
         long fewRows = tailRows / (marks.size() > 1 ? FREE_TAIL_DIVISOR : 1);
-        return (rows > fewRows || marks.nanosFor(rows) > DEAR_NANOS)
+        return (rows > fewRows || marks.cpuNanosFor(rows) > DEAR_NANOS)
                 && following.error().isEmpty();
     }
 

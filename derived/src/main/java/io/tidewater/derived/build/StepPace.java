@@ -3,7 +3,7 @@ package io.tidewater.derived.build;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How long a stage's last steps took for each row, by the clock, and so how much work some rows are. It is not thread-safe.
+ * How long a stage's last steps took for each row, and so how much work some rows are. It is not thread-safe.
  * See journal/stages-slow-writes.md.
  */
 final class StepPace {

@@ -31,6 +31,7 @@ final class StepTargets {
 
     private final Deque<Mark> marks = new ArrayDeque<>();
     private final StepPace pace = new StepPace();
+    private final StepPace cpuPace = new StepPace();
     private final long stuckNanos;
     private long added;
     private long passed;
@@ -77,16 +78,17 @@ final class StepTargets {
     }
 
     /** A piece has been made of so many rows. */
-    synchronized void noteProgress(long rows) {
+    synchronized void noteProgress(long rows, long cpuNanos) {
         long now = System.nanoTime();
         pace.noteStep(rows, now - progressNanos);
+        cpuPace.noteStep(rows, cpuNanos);
         progressNanos = now;
         notifyAll();
     }
 
-    /** How long the stage would take for so many rows. */
-    synchronized long nanosFor(long rows) {
-        return pace.nanosFor(rows);
+    /** What so many rows cost. On a full node, the clock would mostly show each step's wait for a core. */
+    synchronized long cpuNanosFor(long rows) {
+        return cpuPace.nanosFor(rows);
     }
 
     /** @param rowsUpTo how many rows the stage has yet to take in, up to a mark */

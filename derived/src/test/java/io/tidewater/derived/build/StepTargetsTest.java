@@ -66,6 +66,13 @@ class StepTargetsTest {
     }
 
     @Test
+    void rowsCostASearchTheStepsCpuAndNotItsWaitForACore() {
+        StepTargets marks = withThree(0);
+        marks.noteProgress(100, 100);
+        assertThat(marks.cpuNanosFor(50)).isEqualTo(50);
+    }
+
+    @Test
     void smallStepsThatAreOverdueBecomeOne() {
         StepTargets marks = withThree(0);
         marks.joinOldest(mark -> mark[0] <= 2);
