@@ -1,4 +1,73 @@
 # A move that reads do not wait for
 
 **Problem.** On 300 nodes 83% of the lookups over 250 ms began within a second of a round of moves. In the surge on 15 nodes, calls for cuts rose from 70 to 1,500 a second after the ring grew.
-Every read of a table needs every partition's position, so it waits for the slowest of the partitions that are moving.
+Every read of a table needs every partition's position, so it waits for the slowest of the partitions that are moving. A write waits only for its own.
+
+## What a move cost
+
+Most moves change no leader. In one run of the surge, 1,881 of 2,615 epochs came with the copy of a replica. Such a *swap* was the dearest kind, since nothing was served until the controller had activated the new set.
+
+| Step | Who waited | Full one-core nodes, median / 90th percentile |
+|---|---|---|
+| The node has the news, and its log has not. All parts heard it in turn, on one thread without priority | Everyone, at the move and again at the activation | 21 / 174 ms, and up to 17 s |
+| The old leader stops answering at the news, finishes its writes, and is fenced. A fence that came too early was asked again at the next tick of 20 ms | Reads and writes | 4 / 696 ms |
+| The new leader fences and appends its start record | Reads and writes | 7 / 64 ms |
+| It probes its followers, and replicates that record | Reads and writes | 31 / 535 ms |
+| A swap: the controller activates the set, and its news comes back | Reads and writes | **554 / 2,065 ms** |
+| All of a change of leader; all of a swap | | 67 / 2,689 ms; 842 / 2,876 ms |
+
+The times are from a build that logged each step for every fifth partition, on six nodes that were drained in turn. That run was meant to be calm. Its nodes were cold and never caught up with the load, so it shows a move under overload, and no latency of a read.
+
+Five more costs were found by reading, and in the surge's counters:
+
+| Cost | Seen as |
+|---|---|
+| A read whose token is of an earlier epoch took a cut of its own from every leader. When acks are seconds late, that is most lookups | 100 lookups a second times 15 leaders would be the 1,500 calls. Searches that leave their batches while [a handoff](../docs/internals/pieces.md) lasts add to them |
+| The fence ended both followers' sessions with the old leader, so all its other partitions were probed again, and what was on its way was sent twice | Their writes stalled for 33 ms in the simulation below |
+| Any new epoch hurried all rows of both nodes, twice, even in a swap. The old leader's first seal could still hold the partition, and then lost to the new leader's small one, with all that followed it | Lost seals rose from 0.15 to 3.7 a second, and files from 10 to 26. The seals' threads took only 0.23 of 12.6 cores |
+| A hub took a leader that left a partition unproved for failed, and then spared its followers for 2 s | Changed with [the hubs](hubs-that-pull.md) |
+| After a kill, followers vouch only until the next epoch is issued. Reads then waited for the dead leader's lease | 579 ms in the simulation |
+
+## The changes, one after another
+
+This is the log's simulation, with 5 to 7 ms each way, a write every 2 ms, and a controller that takes 300 ms to activate. Each figure is the longest wait in one move, in ms, as the mean of 20 moves. A read asks the leader that the controller names.
+Writes take up to 8 ms between commits without a move.
+
+| Commit | Change of leader: read | Its write | The old leader's other partitions | Swap: read | Its write | Kill: read |
+|---|---|---|---|---|---|---|
+| Before | 59 | 60 | 33 | 369 | 370 | 579 |
+| "Keep giving positions through a planned move" | **20** | 47 | 35 | **0** | 360 | 579 |
+| "Keep a former leader's other streams going through a move" | 20 | 47 | **8** | 0 | 360 | 579 |
+| "Give positions while a failover waits for the old lease" | 20 | 47 | 8 | 0 | 360 | **75** |
+| "Take writes while a swap of replicas awaits the controller" | 20 | 47 | 8 | 0 | **56** | 75 |
+
+The 20 ms are one round trip, and the commit of the old leader's last write. The 75 leave out what followers vouch for before the new epoch. After a kill, writes still wait for the lease. [The log's page](../docs/internals/log.md#reads-during-a-change-of-leader) has the rules.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| The old leader answers for its successor until that serves | Readers that have the news ask the successor, so every router would need both. The successor could not serve until the old leader had given way a second time, which costs writes another round trip |
+| The old leader's refusal names its successor | A reader that lacks the news is no more than one message behind, and the successor could not have answered any sooner |
+| A mirror proves an earlier epoch's token by that epoch's end | An operator's recovery can lower an end, so [no node goes by what it once saw](../docs/internals/architecture.md#a-query). Each pull would have to carry the ends. One call to one leader, for the few reads that need it, is cheaper |
+| The old leader seals the partition up to its epoch's end, and the new one starts there | No seal would be lost to a planned move. But seals were 2% of the CPU, and the new leader would need a rule for when to stop waiting |
+
+The loan's first form was renewed by a majority of the former replicas, so that it outlasted a slow activation. Once a swap served by both sets, the leader's own lease did the same, and that code went.
+
+## Safety
+
+`MoveSimulation` breaks moves off with cuts, lost news and further moves, under a reader that never rests. It passed 3,000 seeds, and the log's general simulation 1,000. The fault checker found no violation in 41,509 operations on four nodes, with drains, kills, restarts and pauses.
+Five bugs that were planted for these changes are caught, each within 250 seeds, and a swap that commits by its new set alone is caught by the general simulation at seed 572.
+
+Three planted bugs were **not** caught in 1,500 to 2,000 seeds. They let followers vouch before the activation, a loan outlast the request for it, and a failover give its position before the start record is on a majority.
+That these rules are needed rests on reasoning. `PlannedMoveTest` has a scripted test for each, which fails without it.
+
+**Cost.** Two new messages, from feature level 8. Below it a planned move lends nothing, and only the successor's own session is spared.
+If a successor fails before it serves, the next one waits up to 0.6 s for the loan, where it could have started at once. Rows of a moved partition that nobody waits for become durable up to 1.5 s later.
+
+## What still stands in the way
+
+- A change of leader needs one answer from the old leader, and that is often the robbed or full node. Its followers no longer vouch once they have the news. They could, for the epoch that they still follow.
+- A write to a moving partition waits for about four round trips and two fsyncs. The probe could carry the start record.
+- A seal that the old leader has in flight can still lose to the new leader's.
+- The partition that waited 157 s [on a slow store](bugs/nothing-became-durable-on-a-slow-store.md) was not traced, and that run was not repeated.

@@ -160,6 +160,32 @@ class PlannedMoveTest {
         assertThat(scene.isServed(0)).isFalse();
     }
 
+    @Test
+    void afterAFailoverNoPositionIsGivenUntilTheStartRecordIsOnAMajority() {
+        scene.world.isolate(scene.node(0));
+        scene.controller.setReachable(scene.node(0), false);
+        scene.node(1).step(log -> log.onDisconnect("n0"));
+        scene.node(1).disk.maxSyncMillis = 50_000;
+        scene.controller.elect(0, "n1");
+
+        assertThat(scene.scheduler.runUntil(() -> positionAt(scene.node(1)) >= 0, 300))
+                .isFalse();
+    }
+
+    /** A recovery from the new replicas, by nodes 1 and 3, would not hear of the lease that node 2 granted. */
+    @Test
+    void aLoanEndsOnceTheNewReplicasMayBeActive() {
+        scene.world.network.cut(scene.node(0), scene.node(1));
+        scene.controller.reassign(0, "n0", SWAPPED);
+        scene.scheduler.runFor(2);
+        scene.controller.setQuorum(false);
+        scene.scheduler.runFor(ONE_WAY_MILLIS);
+        assertThat(positionAt(scene.node(0))).isPositive();
+
+        scene.scheduler.runFor(200);
+        assertThat(positionAt(scene.node(0))).isNegative();
+    }
+
     /** For how many of the next milliseconds a question to the partition's leader gets no position. */
     private int unansweredMillis(int millis) {
         List<long[]> answers = new ArrayList<>();
