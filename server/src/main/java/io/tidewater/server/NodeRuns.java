@@ -41,7 +41,6 @@ public final class NodeRuns implements AutoCloseable {
     }
 
     static NodeRuns start(Map<String, String> settings, Interposer interposer) {
-        SpareCarriers.start();
         NodeRuns runs = new NodeRuns(() -> Node.start(settings, interposer));
         runs.begin();
         return runs;
