@@ -101,3 +101,6 @@ One-core nodes had no priorities at all, and now have them. The surge on 15 one-
 
 The node took rows faster than it could seal them, and batched reads got a third of what they had had. Two-core nodes had those shares, and [at 12M rows a second](runs-release-clusters.md#in-steps-with-120-log-nodes) they failed in just that way.
 So there are now three shares. All work that must keep up has -5, the light threads of requests have -15, and merges and scans have 0.
+
+Light threads could at first take 40% of the machine together, as before. On a full core that included the log's and the sockets' threads. They then woke for less work at a time, and took 0.27 of the core for rows that had cost them 0.21 without priorities. Steps and batched scans waited 13 times as long as they ran, against 5.
+The limit is now 20%, and a thread beyond it also loses its short slice. A calm leader of two cores uses 12% for these threads, so all of them are still light there.

@@ -6,10 +6,10 @@ import java.util.Set;
 
 /**
  * Chooses which of the threads that requests pass through go before all of a node's other work. Together they may take only part of
- * the machine, so that a flood cannot starve seals or the compiler. See {@code journal/prompt-leaders.md}.
+ * the machine, so that a flood cannot starve seals or the compiler, and a busy thread gathers more work for each turn. See {@code journal/prompt-leaders.md}.
  */
 final class LightThreads {
-    private static final double MACHINE_SHARE = 0.4;
+    private static final double MACHINE_SHARE = 0.2;
 
     private LightThreads() {}
 

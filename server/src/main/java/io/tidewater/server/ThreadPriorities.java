@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>On a small machine they, the compiler and the work that must keep up with them also get larger shares of the time than merges and
  * scans. The {@link LightThreads} among them get the largest share, since
- * every read in the cluster waits for each leader's.
+ * every read in the cluster waits for each leader's. The others lose the short slice there.
  *
  * <p>No thread is made real-time or idle. Any thread of a JVM can spin until another has run, so each must keep a share of a full
  * machine. See {@code journal/priority-inversion.md}.
@@ -33,7 +33,7 @@ public final class ThreadPriorities {
 
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final Pattern PROMPT = Pattern.compile(
-            "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|control|heartbeats)-\\d[-\\d]*)\\s*");
+            "(log-sync|controller|raft-[a-z]+|cluster-listene|(log|native|reads|trips|peers|control|heartbeats)-\\d[-\\d]*)\\s*");
 
     /**
      * Requests wait for these too, or cost more while they are behind. They have the same share as the busy threads that take rows in, so
@@ -56,7 +56,7 @@ public final class ThreadPriorities {
     private static final class Prompt {
         long ranNanos;
         long atNanos;
-        boolean isLight;
+        boolean isLight = true;
 
         /** The cores that the thread has used since this was last asked. */
         double usedCores(Path thread) throws IOException {
@@ -120,7 +120,7 @@ public final class ThreadPriorities {
             String name = prompt.containsKey(thread) ? "" : Files.readString(thread.resolve("comm"));
             if (PROMPT.matcher(name).matches()) {
                 prompt.computeIfAbsent(thread, _ -> new Prompt()).usedCores(thread);
-                set(thread, NEEDED_NICENESS, PROMPT_SLICE_NANOS);
+                set(thread, LIGHT_NICENESS, PROMPT_SLICE_NANOS);
             } else if (setsShares && NEEDED.matcher(name).matches()) {
                 set(thread, NEEDED_NICENESS, USUAL_SLICE);
             }
@@ -142,7 +142,10 @@ public final class ThreadPriorities {
         prompt.forEach((thread, each) -> {
             if (usedCores.containsKey(thread) && each.isLight != light.contains(thread)) {
                 each.isLight = !each.isLight;
-                set(thread, each.isLight ? LIGHT_NICENESS : NEEDED_NICENESS, PROMPT_SLICE_NANOS);
+                set(
+                        thread,
+                        each.isLight ? LIGHT_NICENESS : NEEDED_NICENESS,
+                        each.isLight ? PROMPT_SLICE_NANOS : USUAL_SLICE);
             }
         });
     }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class LightThreadsTest {
     @Test
     void allOfALeadersThreadsGoFirstUnderItsUsualLoad() {
-        assertThat(LightThreads.of(Map.of("log", 0.2, "native", 0.1, "reads", 0.16, "log-sync", 0.05), 2))
+        assertThat(LightThreads.of(Map.of("log", 0.12, "native", 0.08, "reads", 0.06, "log-sync", 0.03), 2))
                 .containsOnly("log", "native", "reads", "log-sync");
     }
 
@@ -22,7 +22,7 @@ class LightThreadsTest {
     void threadsThatAreEachHalfBusyCannotFillTheMachineTogether() {
         Map<String, Double> used = Map.of("log", 0.36, "native", 0.37, "reads", 0.38, "peers", 0.39);
 
-        assertThat(LightThreads.of(used, 2)).containsOnly("log", "native");
-        assertThat(LightThreads.of(used, 4)).hasSize(4);
+        assertThat(LightThreads.of(used, 2)).containsOnly("log");
+        assertThat(LightThreads.of(used, 8)).hasSize(4);
     }
 }
