@@ -134,7 +134,7 @@ public final class Controller {
         this.nowMillis = nowMillis;
         startedAtMillis = nowMillis;
         balancedAtMillis = nowMillis;
-        autoscaler = new Autoscaler(nowMillis);
+        autoscaler = new Autoscaler(moveBudget, nowMillis);
         homes = new Homes(moveBudget, nowMillis);
         readRoles = new ReadRoles(autoscaler, moveBudget, nowMillis);
         heartbeats = new HeartbeatManager(state, timeouts, effects, nowMillis);

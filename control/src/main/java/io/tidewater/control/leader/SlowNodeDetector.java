@@ -109,8 +109,14 @@ final class SlowNodeDetector {
      * @param reports by node, its latest
      * @param runs whether a node is answering the controller right now. One that has stopped is for the failure detector
      * @param roles groups of nodes that do the same work. All of one may be late beside the idle rest, with nothing wrong in any
+     * @param overloaded nodes that answer late for their work, which would only fill the next
      */
-    void judge(Map<String, SyncReport> reports, Predicate<String> runs, List<List<String>> roles, long nowMillis) {
+    void judge(
+            Map<String, SyncReport> reports,
+            Predicate<String> runs,
+            List<List<String>> roles,
+            List<String> overloaded,
+            long nowMillis) {
         List<Collection<String>> groups = new ArrayList<>(roles);
         groups.add(statuses.keySet());
         Map<String, Long> answers =
@@ -126,6 +132,9 @@ final class SlowNodeDetector {
             if (work == Work.ANSWERS && !areMostSaturated(statuses.keySet(), reports)) {
                 // Among machines that are all full, some answer later than others by chance.
                 roles.stream().filter(role -> areMostSaturated(role, reports)).forEach(lateAtThis::removeAll);
+            }
+            if (work == Work.ANSWERS) {
+                overloaded.forEach(lateAtThis::remove);
             }
             noteLate(work, lateAtThis, groups, nowMillis);
         }
@@ -154,6 +163,17 @@ final class SlowNodeDetector {
                 }
             });
         });
+    }
+
+    /** The nodes that their own work fills, if those are several and a quarter of all. */
+    static List<String> fullTogether(List<String> nodeIds, Map<String, SyncReport> reports) {
+        List<String> full = nodeIds.stream()
+                .filter(id -> {
+                    SyncReport report = reports.get(id);
+                    return report != null && report.usage().fills(report.cpuPercent());
+                })
+                .toList();
+        return full.size() > 1 && 4 * full.size() >= nodeIds.size() ? full : List.of();
     }
 
     private static boolean areMostSaturated(Collection<String> nodeIds, Map<String, SyncReport> reports) {

@@ -47,6 +47,7 @@ public final class Autoscaler {
     private static final long CALM_MILLIS = 600_000;
     private static final long RING_SHRINK_MILLIS = 60_000;
 
+    private final MoveBudget budget;
     private final Growth ringGrowth = new Growth(GROWTH_MILLIS);
     private final Growth readersGrowth = new Growth(RELIEF_MILLIS);
 
@@ -58,7 +59,8 @@ public final class Autoscaler {
     private long readersHadCpuAtMillis;
     private long readersNeededAtMillis;
 
-    public Autoscaler(long nowMillis) {
+    public Autoscaler(MoveBudget budget, long nowMillis) {
+        this.budget = budget;
         ringHadCpuAtMillis = nowMillis;
         ringNotFullAtMillis = nowMillis;
         ringNeededAtMillis = nowMillis;
@@ -106,7 +108,8 @@ public final class Autoscaler {
         boolean lacksCpu = mayRepeat
                 && nowMillis - ringHadCpuAtMillis >= LASTING_MILLIS
                 && (stillMillis >= LASTING_MILLIS || isLongAgo);
-        if (mustDouble || (isSettled && (lacksCpu || wouldBeBusyWithoutLost(nodes, ring)))) {
+        if ((!budget.isRecovering() && (mustDouble || (isSettled && lacksCpu)))
+                || (isSettled && wouldBeBusyWithoutLost(nodes, ring))) {
             ringGrowth.note(rows, nowMillis);
             ringHadCpuAtMillis = nowMillis;
             return mustDouble ? Resize.DOUBLE : Resize.GROW_BY_HALF;

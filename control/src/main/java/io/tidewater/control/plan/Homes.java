@@ -24,6 +24,9 @@ public final class Homes {
     /** Each plan doubles that time, up to so often, so a load that wanders from one producer to the next is not chased. */
     private static final int MAX_DOUBLINGS = 4;
 
+    /** A full ring cannot wait as long for its idle nodes. */
+    private static final int IDLE_DOUBLINGS = 2;
+
     private static final long FORGET_PLAN_MILLIS = 120_000;
     /** A move that has made no step for so long is given up. */
     private static final long STUCK_MILLIS = 20_000;
@@ -164,7 +167,10 @@ public final class Homes {
                 .filter(id -> needsAll ? nodes.isWorthRelieving(id) : nodes.isShortOfRoom(id))
                 .toList();
         List<String> empty = needsAll ? leveller.tooEmpty() : List.of();
-        Map<String, Long> since = Stream.concat(full.stream(), empty.stream())
+        List<String> idle = leveller.idleBesideFull();
+        Map<String, Long> since = Stream.of(full, empty, idle)
+                .flatMap(List::stream)
+                .distinct()
                 .collect(Collectors.toMap(id -> id, id -> unevenSinceMillis.getOrDefault(id, nowMillis)));
         unevenSinceMillis = since;
         doublings = nowMillis - drainedAtMillis > FORGET_PLAN_MILLIS ? 0 : doublings;
@@ -173,6 +179,13 @@ public final class Homes {
         boolean fills = empty.stream().anyMatch(id -> hasLasted(id, doublings, nowMillis));
         if (drains || fills) {
             plan(Gain.RELIEF, items, () -> even(leveller, scales, items, drains, empty, nowMillis));
+        }
+        if (unevenSinceMillis.equals(since)
+                && idle.stream().anyMatch(id -> hasLasted(id, Math.min(doublings, IDLE_DOUBLINGS), nowMillis))) {
+            plan(Gain.RELIEF, items, () -> {
+                idle.forEach(leveller::relieveBy);
+                notePlan(nowMillis);
+            });
         }
         Set<String> giving = items.stream()
                 .filter(item -> !item.leader().equals(item.assignment.leader()))
@@ -211,12 +224,16 @@ public final class Homes {
         }
         empty.forEach(leveller::fill);
         if (unevenness - scales.sumOfSquares() > leveller.leastGain()) {
-            doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
-            drainedAtMillis = nowMillis;
-            unevenSinceMillis = Map.of();
+            notePlan(nowMillis);
         } else {
             restore(scales, items, before);
         }
+    }
+
+    private void notePlan(long nowMillis) {
+        doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
+        drainedAtMillis = nowMillis;
+        unevenSinceMillis = Map.of();
     }
 
     private static List<List<String>> homesOf(List<Item> items) {

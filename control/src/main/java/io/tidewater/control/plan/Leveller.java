@@ -5,8 +5,10 @@ import static io.tidewater.control.plan.PartitionWeights.NEGLIGIBLE_ROWS_PER_SEC
 import io.tidewater.control.plan.Scales.Item;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -35,6 +37,15 @@ final class Leveller {
 
     /** A filling copies no partition that shifts less than this share of its best one's weight for each copy. */
     private static final double WORTH_COPYING = 0.25;
+
+    private record Offer(Item item, List<String> home, int distance) {
+        double weightPerCopy() {
+            return (double) item.weight / Math.max(1, distance);
+        }
+    }
+
+    /** A machine that is no busier can take a step more and keep its room. */
+    private static final int IDLE_PERCENT = 60;
 
     private final Scales scales;
     private final Windows windows;
@@ -87,9 +98,26 @@ final class Leveller {
 
     List<String> tooEmpty() {
         return able.stream()
-                .filter(id -> !newcomers.contains(id))
+                .filter(id -> !newcomers.contains(id) && !nodes.isShortOfRoom(id))
                 .filter(id -> scales.led(id) < EMPTY * share && share - scales.led(id) > NEGLIGIBLE_ROWS_PER_SECOND / 4)
                 .toList();
+    }
+
+    /** The nodes of an overloaded ring that have CPU to spare, once its newcomers have their share. Rows differ in what they cost, so they may have their share all the same. */
+    List<String> idleBesideFull() {
+        if (!isRingFull
+                || fit.stream().noneMatch(this::isOverloaded)
+                || fit.stream().anyMatch(id -> newcomers.contains(id) && hasRoom(id))) {
+            return List.of();
+        }
+        return fit.stream()
+                .filter(id -> nodes.health().cpu(id).spare())
+                .filter(id -> nodes.health().cpu(id).percent() <= IDLE_PERCENT)
+                .toList();
+    }
+
+    private boolean isOverloaded(String nodeId) {
+        return nodes.isFull(nodeId) && nodes.health().cpu(nodeId).saturated();
     }
 
     /** The newcomers that need no more steps. */
@@ -193,23 +221,8 @@ final class Leveller {
     /** It takes the first partition that fits its share even if that is more than the limit. */
     private void fill(String nodeId, long limit) {
         long before = scales.led(nodeId);
-        record Offer(Item item, List<String> home, int distance) {
-            double weightPerCopy() {
-                return (double) item.weight / Math.max(1, distance);
-            }
-        }
-        List<Offer> offers = fit.stream()
-                .filter(donor -> scales.led(donor) > share)
-                .flatMap(donor -> scales.items(donor).stream())
-                .filter(item -> item.heavy)
-                .flatMap(item -> homesFor(item, nodeId).min(byDistanceOf(item)).stream()
-                        .map(home -> new Offer(item, home, Windows.distance(item.assignment.replicas(), home))))
-                .sorted(Comparator.<Offer, Boolean>comparing(offer -> offer.distance() > 0)
-                        .thenComparingDouble(offer -> -offer.weightPerCopy())
-                        .thenComparing(Offer::item, Scales.HEAVIEST_FIRST))
-                .toList();
         double best = 0;
-        for (Offer offer : offers) {
+        for (Offer offer : offersTo(nodeId, donor -> scales.led(donor) > share)) {
             Item item = offer.item();
             if ((scales.led(nodeId) == before || scales.led(nodeId) + item.weight <= limit)
                     && scales.led(nodeId) < (offer.distance() == 0 ? share : FILLED * share)
@@ -221,6 +234,42 @@ final class Leveller {
                 best = Math.max(best, offer.weightPerCopy());
             }
         }
+    }
+
+    /** Gives the node one step more, whatever it leads, from nodes that are full. Each of them gives one partition, or a step. */
+    void relieveBy(String nodeId) {
+        Map<String, Long> given = new HashMap<>();
+        long taken = 0;
+        double best = 0;
+        for (Offer offer : offersTo(nodeId, this::isOverloaded)) {
+            Item item = offer.item();
+            long fromDonor = given.getOrDefault(item.leader(), 0L);
+            if (item.isAtHome()
+                    && item.weight <= share / 2
+                    && offer.weightPerCopy() >= WORTH_COPYING * best
+                    && (taken == 0 || taken + item.weight <= share / STEPS)
+                    && (fromDonor == 0 || fromDonor + item.weight <= scales.led(item.leader()) / STEPS)) {
+                given.put(item.leader(), fromDonor + item.weight);
+                taken += item.weight;
+                best = Math.max(best, offer.weightPerCopy());
+                scales.lift(item);
+                scales.put(item, offer.home());
+            }
+        }
+    }
+
+    /** First those that the node follows, and then the heaviest for each copy. */
+    private List<Offer> offersTo(String nodeId, Predicate<String> isDonor) {
+        return fit.stream()
+                .filter(isDonor)
+                .flatMap(donor -> scales.items(donor).stream())
+                .filter(item -> item.heavy)
+                .flatMap(item -> homesFor(item, nodeId).min(byDistanceOf(item)).stream()
+                        .map(home -> new Offer(item, home, Windows.distance(item.assignment.replicas(), home))))
+                .sorted(Comparator.<Offer, Boolean>comparing(offer -> offer.distance() > 0)
+                        .thenComparingDouble(offer -> -offer.weightPerCopy())
+                        .thenComparing(Offer::item, Scales.HEAVIEST_FIRST))
+                .toList();
     }
 
     /**

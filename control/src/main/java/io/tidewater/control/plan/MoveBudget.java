@@ -45,17 +45,25 @@ public final class MoveBudget {
     /** Moves that go on put off the next plan only this long. */
     private static final long PLAN_MILLIS = 10_000;
 
+    /** A ring that has been full within this time, and takes under half of those rows, is working off what the surge has left. */
+    private static final long RECOVERY_MILLIS = 60_000;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private record Round(long atMillis, long rowsPerSecond) {}
 
+    /** The recent rounds that had moves, and those in which the ring was full. */
     private final Deque<Round> rounds = new ArrayDeque<>();
+
+    private final Deque<Round> surges = new ArrayDeque<>();
     private long movedAtMillis = NEVER;
     private long plannedAtMillis = NEVER;
     private long speededAtMillis = NEVER;
     private long orderedAtMillis = NEVER;
 
     private Round round = new Round(NEVER, 0);
+
+    private boolean isRecovering;
     private long priceLeft;
     private boolean allowsSpeed;
     private boolean allowsOrder;
@@ -71,7 +79,12 @@ public final class MoveBudget {
                 isFull || hasWeight || nodes.draft().reads().readers().stream().anyMatch(nodes::isRead);
         round = new Round(nowMillis, rows);
         rounds.removeIf(past -> nowMillis - past.atMillis() >= JUDGED_MILLIS);
-        if (isFull && rounds.stream().anyMatch(past -> rows < KEPT_ROWS * past.rowsPerSecond())) {
+        surges.removeIf(past -> nowMillis - past.atMillis() >= RECOVERY_MILLIS);
+        if (isFull && hasWeight) {
+            surges.add(round);
+        }
+        isRecovering = hasWeight && surges.stream().anyMatch(past -> 2 * rows < past.rowsPerSecond());
+        if (isRecovering || (isFull && rounds.stream().anyMatch(past -> rows < KEPT_ROWS * past.rowsPerSecond()))) {
             priceLeft = 0;
         } else {
             priceLeft = isFull || hasWeight ? (long) PRICE_PER_NODE * ringSize : Long.MAX_VALUE;
@@ -87,6 +100,11 @@ public final class MoveBudget {
         allowsSpeed = nowMillis - speededAtMillis >= restMillis / SPEED_ROUNDS_PER_REST;
         allowsOrder = nowMillis - orderedAtMillis >= restMillis
                 && (nowMillis - movedAtMillis >= QUIET_MILLIS || !(isLoaded || nodes.movesSparingly()));
+    }
+
+    /** Its backlog and its uneven weights will then pass by themselves. */
+    boolean isRecovering() {
+        return isRecovering;
     }
 
     /** A full ring first sees what its last plan did. So its plans also share their rounds. */

@@ -17,9 +17,6 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
     /** What a robbed machine's load has beyond its work, with stolen time counted twice. */
     private static final int ROBBED_PERCENT = 30;
 
-    /** A full machine on which the log's work gets less than this is compiling, is robbed by its host, or is full of reads. */
-    private static final int OWN_WORK_PERCENT = 60;
-
     boolean isRunning(Member member) {
         return member.state().isRunning() && health.isAnswering(member.id());
     }
@@ -62,10 +59,8 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
         return !nodeIds.isEmpty() && 4 * nodeIds.stream().filter(condition).count() >= nodeIds.size();
     }
 
-    /** Whether its machine has no CPU to spare, and mostly because of its own work. */
     boolean isFull(String nodeId) {
-        return health.cpu(nodeId).percent() > CpuLoad.SPARE_PERCENT
-                && health.usage(nodeId).cpuPercent() > OWN_WORK_PERCENT;
+        return health.usage(nodeId).fills(health.cpu(nodeId).percent());
     }
 
     boolean isRingFull() {

@@ -146,7 +146,7 @@ public final class PartitionWeights {
     }
 
     /** Whether the ring's load is worth a pause. */
-    boolean haveWeight() {
+    public boolean haveWeight() {
         return totalRowsPerSecond >= NEGLIGIBLE_ROWS_PER_SECOND * ringSize;
     }
 

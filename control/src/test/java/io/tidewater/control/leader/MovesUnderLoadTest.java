@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,52 @@ class MovesUnderLoadTest {
             traffic.run(1);
             assertThat(choking).allMatch(id -> traffic.led().get(id) <= before.get(id));
         }
+    }
+
+    @Test
+    void aRingThatRecoversFromASurgeIsLeftAlone() {
+        start(36).burst(6e6, "").run(35);
+        traffic.rates.replaceAll((_, rate) -> rate / 6);
+        traffic.run(6);
+        int epochs = traffic.epochs;
+        List<String> ring = cluster.state().ring();
+
+        traffic.backlogPercent = 50;
+        traffic.run(40);
+        assertThat(traffic.epochs).isEqualTo(epochs);
+        assertThat(cluster.state().ring()).isEqualTo(ring);
+
+        traffic.backlogPercent = 0;
+        traffic.run(60);
+        assertThat(traffic.epochs).isGreaterThan(epochs);
+    }
+
+    @Test
+    void nodesWithRoomGoOnTakingFromFullOnesWhoseRowsAreDearer() {
+        start(15).add(1, "producer", 2_000, 2.4e6, 0);
+        cluster.state().ring().forEach(id -> traffic.costs.put(id, 4.0));
+
+        traffic.run(240);
+
+        describe("dear");
+        assertThat(traffic.shareTaken(20)).isGreaterThan(0.97);
+    }
+
+    @ParameterizedTest(name = "{0} full")
+    @CsvSource({"1, false", "3, true"})
+    void aFullNodeThatAnswersLateIsSlowOnlyIfItsRingIsNotFull(int count, boolean staysOnDuty) {
+        cluster = RolesByLoadTest.withDefaults(6, 256);
+        traffic = new Traffic(cluster).add(1, "producer", 2_000, 600_000, 0);
+        List<String> full = cluster.state().ring().subList(0, count);
+        full.forEach(id -> traffic.costs.put(id, 20.0));
+        traffic.run(4);
+
+        Map<String, Integer> micros = cluster.nodes.keySet().stream()
+                .collect(Collectors.toMap(id -> id, id -> id.equals(full.getFirst()) ? 50_000 : 500));
+        cluster.nodes.values().forEach(node -> node.link.setAnswerMicros(micros));
+        traffic.run(6);
+
+        assertThat(cluster.state().members().get(full.getFirst()).isOnDuty()).isEqualTo(staysOnDuty);
     }
 
     @Test

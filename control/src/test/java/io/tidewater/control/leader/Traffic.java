@@ -34,6 +34,7 @@ final class Traffic {
     /** The rows that were taken in each second. */
     final List<Long> taken = new ArrayList<>();
 
+    int backlogPercent;
     int secondsWithMoves;
     int epochs;
     private final Simulation cluster;
@@ -161,7 +162,7 @@ final class Traffic {
         int own = (int) (fixed + rows);
         peakPercent.merge(id, own, Math::max);
         node.link.setCpuPercent(Math.min(100, own + (int) compilers + stolenPercent.getOrDefault(id, 0)));
-        node.link.setPressure(Math.min(100 - (int) compilers, own), 0);
+        node.link.setPressure(Math.min(100 - (int) compilers, own), work < 0 ? 0 : backlogPercent);
         return moveCosts == null || rows == 0 ? 1 : Math.clamp((100 - fixed - compilers) / rows, 0.05, 1);
     }
 
