@@ -43,6 +43,37 @@ Writes take up to 8 ms between commits without a move.
 
 The 20 ms are one round trip, and the commit of the old leader's last write. The 75 leave out what followers vouch for before the new epoch. After a kill, writes still wait for the lease. [The log's page](../docs/internals/log.md#reads-during-a-change-of-leader) has the rules.
 
+## On six real nodes
+
+Three clusters ran side by side, each of six nodes with a core each and no warm-up. They took `halyard --scale 0.03`, with about 35 lookups and 8 reads of views a second. After 115 s they were calm for 25 s.
+For 96 s a node was then drained every 16 s, and undrained 6 s later. Last, one zone of two nodes was killed, and started again after 13 s. The builds differed only in this entry's changes, and all logged the steps of moves.
+**Each column is one run**, on loopback, where a round trip costs almost nothing. All 38,836 answers were right.
+
+| p99 / slowest, in ms | Before | The loan, and tokens | All changes |
+|---|---|---|---|
+| Calm: write-to-answer | 17 / 105 | 19 / 132 | 18 / 94 |
+| Moves: write-to-answer | 67 / 297 | 20 / 189 | **22 / 196** |
+| Moves: view | 40 / 162 | 47 / 167 | **9 / 15** |
+| Moves: raw aggregate | 95 / 485 | 66 / 132 | 47 / 84 |
+| Moves: search | 412 / 549 | 100 / 291 | 100 / 346 |
+| Moves: ack | 9 / 216 | 8 / 207 | 8 / **45** |
+| 10 s from the kill: slowest view; write-to-answer; ack | 475; 461; 582 | 338; 655; 561 | **29**; 401; 590 |
+| 28 s from the restart: the same | 1,982; 3,391; 322 | 4,456; 4,489; 3,064 | **8,978; 6,816; 4,522** |
+
+| During the moves | Before | The loan, and tokens | All changes |
+|---|---|---|---|
+| No write is taken in a swap: median / 90th percentile, ms | 97 / 206 | 72 / 163 | 12 / 20 |
+| The same in a change of leader | 10 / 13 | 8 / 16 | 9 / 28 |
+| From the node's news to its log's, median ms | 2.0 | 1.8 | 0.1 |
+| Hubs' questions to followers, a second | 7.1 | 0.1 | 0 |
+| Sealed files a second, calm and moving; lost seals | 1.8, 3.8; 0.10 | 1.8, 3.6; 0.12 | 1.6, 1.9; 0.01 |
+| Cores of the six JVMs, calm and moving | 1.93, 2.03 | Not valid, 1.92 | 1.91, 1.89 |
+
+So a move on calm nodes never cost much CPU: a tenth of a core for these drains, most of it on virtual threads. Tokens of an earlier epoch are rare while acks are prompt, so this run says nothing of that change, and no run has it alone.
+
+**The zone's return was worse with the changes, and why is not known.** The slow seconds came 8 to 20 s after the restart. In the last column no logged partition changed its epoch until the 28th, so no handover seems to have been waited for.
+The returning nodes served clients with cold code, since warm-up was off, and views lagged by 3 to 6 s in all three runs. The late acks had been refused with a hint within 0.2 s, probably for that lag. It was not repeated with warm-up.
+
 ## Options that were not built
 
 | Option | Why not |
