@@ -29,13 +29,22 @@ final class FallbackLimiter {
     }
 
     boolean tryPass(long nowNanos) {
+        return tryPass(nowNanos, BURST_READS);
+    }
+
+    /** For a read whose mirror is late. All nodes have those at once, so they share the burst of a small cluster. */
+    boolean tryPassLate(long nowNanos) {
+        return tryPass(nowNanos, Math.clamp(3L * BURST_READS / Math.max(1, nodeCount.getAsInt()), 1, BURST_READS));
+    }
+
+    private boolean tryPass(long nowNanos, int burstReads) {
         long aheadNanos = Math.max(0, dueNanos - nowNanos);
         int nodes = nodeCount.getAsInt();
         long gapNanos = TimeUnit.SECONDS.toNanos(readerCount.getAsInt())
                 / READS_PER_SECOND
                 * Math.min(nodes, LARGE_CLUSTER_NODES)
                 / LARGE_CLUSTER_NODES;
-        if (aheadNanos >= BURST_READS * gapNanos) {
+        if (aheadNanos >= burstReads * gapNanos) {
             return false;
         }
         dueNanos = nowNanos + aheadNanos + gapNanos;

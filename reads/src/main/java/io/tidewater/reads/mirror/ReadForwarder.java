@@ -115,9 +115,9 @@ final class ReadForwarder {
         dispatch(shard, read, false);
     }
 
-    /** Whether one more read may leave a mirror that is late or being made. */
-    boolean mayFallBack() {
-        return fallbackLimiter.tryPass(System.nanoTime());
+    /** Whether one more read may leave a mirror that is late. */
+ boolean mayFallBack() {
+ return fallbackLimiter.tryPassLate(System.nanoTime());
     }
 
     private void dispatch(Shard shard, WaitingReads.Read read, boolean isProbe) {
@@ -136,7 +136,7 @@ final class ReadForwarder {
         long now = System.nanoTime();
         return prospect == Prospect.NONE
                 || now - read.untilNanos() >= 0
-                || (prospect == Prospect.BUILDING && !isGeneralPathSlow.getAsBoolean() && mayFallBack());
+                || (prospect == Prospect.BUILDING && !isGeneralPathSlow.getAsBoolean() && fallbackLimiter.tryPass(now));
     }
 
     private void park(Shard shard, WaitingReads.Read read) {

@@ -26,6 +26,15 @@ class FallbackLimiterTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 48, 300})
+    void theLateReadsThatLeaveAtOnceDoNotGrowWithTheCluster(int nodes) {
+        FallbackLimiter fallbackLimiter = new FallbackLimiter(() -> nodes, () -> nodes, 0);
+
+        assertThat(nodes * LongStream.range(0, 1_000).filter(_ -> fallbackLimiter.tryPassLate(0)).count())
+                .isBetween(300L, 384L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 48, 300})
     void aSeldomReadIsNeverHeldBack(int nodes) {
         FallbackLimiter fallbackLimiter = new FallbackLimiter(() -> nodes, () -> nodes, 0);
 
