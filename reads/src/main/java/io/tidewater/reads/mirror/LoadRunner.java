@@ -13,12 +13,14 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs this node's parts in the scans that load mirrors, and carries their rows. */
 final class LoadRunner {
-    private static final long CALL_MILLIS = 10_000;
+    /** One call that fails ends the scan for all shards, and it is then made again. So a busy owner is waited for. */
+ private static final long CALL_MILLIS = 40_000;
+
     private static final long PROBE_MILLIS = 2_000;
     private static final long RETRY_MILLIS = 100;
 
     /** A chunk can come before its plan does, and waits so long for it. */
-    private static final long PLAN_MILLIS = 2_000;
+    private static final long PLAN_MILLIS = 10_000;
 
     private record Address(long planId, int shard) {}
 
