@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 /** Runs this node's parts in the scans that load mirrors, and carries their rows. */
 final class LoadRunner {
     /** One call that fails ends the scan for all shards, and it is then made again. So a busy owner is waited for. */
- private static final long CALL_MILLIS = 40_000;
+    private static final long CALL_MILLIS = 40_000;
 
     private static final long PROBE_MILLIS = 2_000;
     private static final long RETRY_MILLIS = 100;

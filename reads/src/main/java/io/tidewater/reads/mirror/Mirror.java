@@ -58,6 +58,9 @@ final class Mirror implements MirrorMemory {
     final EncodedSubject encodedSubject;
     final long incarnation;
 
+    /** The number of shards whose owners it has told to copy their rows from it. */
+    int offeredShardCount;
+
     private final MirrorDependencies sources;
     private final Puller puller;
     private final BooleanSupplier hasRoom;
@@ -197,13 +200,18 @@ final class Mirror implements MirrorMemory {
     }
 
     /** The next step of another node's copy. If this throws, the copy may start again later. */
-    MirrorProtocol.Step stepAfter(String node, MirrorCopySource.Place place) {
-        MirrorCopySource.Update update = rows == null ? null : changes.after(node, place, rows, System.nanoTime());
+    MirrorProtocol.Step stepAfter(String node, Subject shard, MirrorCopySource.Place place) {
+        MirrorCopySource.Update update =
+                rows == null ? null : changes.after(node, shard, place, rows, System.nanoTime());
         if (update == null) {
             throw new TidewaterException(
                     ErrorCode.OVERLOADED, "The mirror has too many copies, or this one is too far behind");
         }
-        return new MirrorProtocol.Step(update, rounds.positions().clone(), since, sizeBytes());
+        return new MirrorProtocol.Step(
+                update,
+                rounds.positions().clone(),
+                since,
+                sizeBytes() * encodedSubject.subject.shardCount() / shard.shardCount());
     }
 
     /** Keeps up, and frees a few of the rows before a time that no read has lately gone below. */

@@ -51,12 +51,16 @@ final class MirrorBuilder implements MirrorMemory {
     private final EventExecutor loop;
     private final MirrorProtocol.Pull wanted;
     private final long roomBytes;
+    private final boolean wasTooLarge;
     private final CompletableFuture<Optional<Mirror>> built = new CompletableFuture<>();
     private @Nullable LoadExchange exchange;
     private long expectedBytes;
     private @Nullable MirrorMemory stage;
 
-    MirrorBuilder(Dependencies dependencies, EncodedSubject encodedSubject, long since, long roomBytes) {
+    /** @param wasTooLarge whether its last mirror did not fit */
+    MirrorBuilder(
+            Dependencies dependencies, EncodedSubject encodedSubject, long since, long roomBytes, boolean wasTooLarge) {
+        this.wasTooLarge = wasTooLarge;
         this.dependencies = dependencies;
         this.sources = dependencies.sources();
         this.loop = dependencies.puller().loop;
@@ -78,6 +82,12 @@ final class MirrorBuilder implements MirrorMemory {
                 MirrorOwners.donorsFor(self, wanted.encodedSubject().subject, state, ThreadLocalRandom.current()),
                 first,
                 roomBytes);
+        if (first.equals(self)) {
+            MirrorOwners.parentOf(state, wanted.encodedSubject().subject)
+                    .map(parent -> MirrorOwners.of(state, parent))
+                    .filter(former -> !former.isEmpty())
+                    .ifPresent(copy::orFrom);
+        }
         stage = copy;
         copy.start()
                 .thenAccept(outcome -> {
@@ -190,11 +200,12 @@ final class MirrorBuilder implements MirrorMemory {
                 .thenAcceptAsync(rows -> built.complete(Optional.of(mirror.serve(rows))), loop);
     }
 
-    /** Spares a scan that could only fail. */
+    /** Spares a scan that could only fail. A shard of a young table fits for a while, though, and is divided by copies meanwhile. */
     private void requireRoom(Mirror mirror) {
         mirror.guessPacking();
         expectedBytes = mirror.expectedBytes(wanted.since());
-        if (expectedBytes > roomBytes) {
+        boolean isTried = wanted.encodedSubject().subject.shardCount() > 1 && !wasTooLarge;
+        if (expectedBytes > roomBytes * (isTried ? MAX_READ_BUDGETS : 1)) {
             throw Mirrors.tooLarge();
         }
     }

@@ -23,6 +23,9 @@ final class MirrorCopier implements MirrorMemory {
     /** The last donor is asked again for this long while it is slow or busy, as after a failover. A scan would make that worse. */
     private static final long PATIENCE_MILLIS = 5_000;
 
+    /** Former owners give many new shards their rows, two at a time. A scan would cost every leader work just when the load has risen. */
+    private static final long FORMER_OWNERS_PATIENCE_MILLIS = 60_000;
+
     /** What a donor had, at these positions. */
     record Copied(RowsByKey rows, long[] positions, long since) {}
 
@@ -37,6 +40,10 @@ final class MirrorCopier implements MirrorMemory {
     private final long roomBytes;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private long patienceMillis = PATIENCE_MILLIS;
+
+    /** So many of the last donors are asked again. */
+    private int awaitedCount = 1;
+
     private RowsByKey rows;
     private MirrorCopySource.Place place = MirrorCopySource.Place.START;
 
@@ -55,6 +62,14 @@ final class MirrorCopier implements MirrorMemory {
         this.builder = builder;
         this.roomBytes = roomBytes;
         this.rows = new RowsByKey(wanted.encodedSubject().layout);
+    }
+
+    /** Adds the owners of the shard that this one was part of. */
+    void orFrom(List<String> formerOwners) {
+        donors.removeAll(formerOwners);
+        donors.addAll(formerOwners);
+        awaitedCount = formerOwners.size();
+        patienceMillis = FORMER_OWNERS_PATIENCE_MILLIS;
     }
 
     CompletableFuture<Outcome> start() {
@@ -98,7 +113,8 @@ final class MirrorCopier implements MirrorMemory {
             boolean mayHaveRows = code == ErrorCode.TIMEOUT || code == ErrorCode.OVERLOADED;
             rows = new RowsByKey(wanted.encodedSubject().layout);
             place = MirrorCopySource.Place.START;
-            if (mayHaveRows && donors.size() == 1 && patienceMillis > 0) {
+            if (mayHaveRows && donors.size() <= awaitedCount && patienceMillis > 0) {
+                donors.add(donors.remove());
                 patienceMillis -= code == ErrorCode.TIMEOUT ? CALL_MILLIS : RETRY_MILLIS;
                 loop.schedule(() -> ask(0), RETRY_MILLIS, TimeUnit.MILLISECONDS);
             } else {

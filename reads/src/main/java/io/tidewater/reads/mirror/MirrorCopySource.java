@@ -3,6 +3,7 @@ package io.tidewater.reads.mirror;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.reads.rows.PartReader;
 import io.tidewater.reads.rows.RowsByKey;
+import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.node.SpareMemory;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -116,6 +117,13 @@ final class MirrorCopySource {
     /** Null if too many others are copying, the place is another mirror's or too far back, or there is no memory to stop within a part. */
     @Nullable
     Update after(String node, Place place, RowsByKey original, long nowNanos) {
+        return after(node, original.subject(), place, original, nowNanos);
+    }
+
+    /** For the mirror's own shard, or one of those into which that has been divided. */
+    @Nullable
+    Update after(String asker, Subject shard, Place place, RowsByKey original, long nowNanos) {
+        String node = asker + "/" + shard.shard() + "/" + shard.shardCount();
         Copy before = copiesByNode.remove(node);
         PartReader rest = before != null && before.place().equals(place) ? before.rest() : null;
         if (copiesByNode.size() >= MAX_COPIES) {
@@ -133,7 +141,7 @@ final class MirrorCopySource {
         byte[][] entries = new byte[(int) lacking][];
         Iterator<byte[]> newestFirst = kept.descendingIterator();
         for (int index = entries.length - 1; index >= 0; index--) {
-            entries[index] = newestFirst.next();
+            entries[index] = original.entriesOf(shard, newestFirst.next());
         }
         if (rest != null) {
             Arrays.stream(entries).forEach(rest::addLater);
@@ -141,7 +149,7 @@ final class MirrorCopySource {
         Bytes rows = new Bytes();
         int parts = place.parts();
         while (parts < RowsByKey.PARTS && stepBytes + rows.at < STEP_BYTES) {
-            rest = rest == null ? original.readPart(parts) : rest;
+            rest = rest == null ? original.readPart(parts, shard) : rest;
             if (rest.writeTo(rows, MAX_STEP_BYTES)) {
                 rest = null;
                 parts++;

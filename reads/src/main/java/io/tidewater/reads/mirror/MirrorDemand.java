@@ -12,6 +12,7 @@ final class MirrorDemand {
     private static final long PERIOD_MILLIS = 10_000;
 
     private static final long IDLE_MILLIS = 60_000;
+    private static final long UNREAD_MILLIS = 15_000;
 
     /**
      * An owner counts the reads of all nodes for its shard, and a mirror is worth building once the cluster has had
@@ -94,6 +95,11 @@ final class MirrorDemand {
             ownerWeight = 0;
             now = new Period();
         }
+    }
+
+    /** Whether its memory is better given to a mirror that is read. */
+    boolean isUnread(long nowMillis) {
+        return nowMillis - neededMillis > UNREAD_MILLIS;
     }
 
     boolean isIdle(long nowMillis) {

@@ -79,6 +79,14 @@ final class MirrorOwners {
                         .contains(newcomer.id());
     }
 
+    /** The former shard that has all of this one's rows, while its table is being divided further. */
+    static Optional<Subject> parentOf(ClusterState state, Subject subject) {
+        int former = formerShardCount(state, subject);
+        return former > 0 && former < subject.shardCount() && subject.shardCount() % former == 0
+                ? Optional.of(subject.enclosing(former))
+                : Optional.empty();
+    }
+
     static Optional<ReadPlacement.Shards> listed(ClusterState state, Subject subject) {
         return isDivisible(subject) ? state.reads().shardsOf(subject.tableId()) : Optional.empty();
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -157,6 +158,12 @@ public final class MirrorService implements AutoCloseable {
                     && MirrorOwners.listed(state, encodedSubject.subject).isEmpty()) {
                 hashed.accept(bytes);
             }
+            if (mirror != null
+                    && MirrorOwners.of(state, encodedSubject.subject)
+                                    .indexOf(sources.node().nodeId())
+                            == 0) {
+                offerToNewShards(state, mirror);
+            }
             if (isWhole && isOwned && mirror != null && isDivided(state, encodedSubject.subject) && mirror.isQuiet()) {
                 // It would take all rows for another minute, and have the leaders read them twice.
                 mirror.end(new TidewaterException(ErrorCode.NOT_FOUND, "Its shards have taken over"));
@@ -177,6 +184,34 @@ public final class MirrorService implements AutoCloseable {
         reporting = false;
         if (!tables.isEmpty()) {
             keepReporting();
+        }
+    }
+
+    /** Has the shards into which a mirror's has been divided made now, since one that waited for its own reads would need a scan. */
+    private void offerToNewShards(ClusterState state, Mirror mirror) {
+        Subject former = mirror.encodedSubject.subject;
+        int count = MirrorOwners.shardCount(state, former);
+        if (mirror.offeredShardCount == count
+                || !MirrorOwners.parentOf(state, former.inShard(former.shard(), count))
+                        .equals(Optional.of(former))) {
+            return;
+        }
+        mirror.offeredShardCount = count;
+        for (int shard = former.shard(); shard < count; shard += former.shardCount()) {
+            Subject part = former.inShard(shard, count);
+            MirrorProtocol.Pull pull =
+                    new MirrorProtocol.Pull(EncodedSubject.of(part), mirror.incarnation, mirror.since());
+            for (String owner : MirrorOwners.of(state, part).stream().limit(1).toList()) {
+                sources.node()
+                        .peers()
+                        .call(owner, LoadProtocol.INVITE, pull, PullProtocol.CALL_MILLIS)
+                        .exceptionallyAsync(
+                                _ -> {
+                                    mirror.offeredShardCount = 0;
+                                    return false;
+                                },
+                                loop);
+            }
         }
     }
 
@@ -224,12 +259,18 @@ public final class MirrorService implements AutoCloseable {
         Mirror mirror = isNew && copying.asksToBuild()
                 ? mirrors.having(wanted.encodedSubject(), wanted.since(), COPY_WEIGHT)
                 : mirrors.serving(wanted.encodedSubject());
-        if (mirror == null
-                || mirror.incarnation != wanted.incarnation()
-                || (isNew && mirror.since() > wanted.since())) {
+        if (mirror == null) {
+            // A new shard goes back as far as its former one does.
+            mirror = MirrorOwners.parentOf(sources.cluster().state(), wanted.encodedSubject().subject)
+                    .map(parent -> mirrors.serving(EncodedSubject.of(parent)))
+                    .orElse(null);
+        } else if (isNew && mirror.since() > wanted.since()) {
+            mirror = null;
+        }
+        if (mirror == null || mirror.incarnation != wanted.incarnation()) {
             return new MirrorProtocol.Given(null, mirrors.restMillis(wanted.encodedSubject()));
         }
-        return new MirrorProtocol.Given(mirror.stepAfter(node, copying.place()), 0);
+        return new MirrorProtocol.Given(mirror.stepAfter(node, wanted.encodedSubject().subject, copying.place()), 0);
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged parts are shared between states.

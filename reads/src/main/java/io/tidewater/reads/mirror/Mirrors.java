@@ -63,6 +63,10 @@ final class Mirrors {
             return Math.max(serving.sizeBytes(), isWeighed ? serving.expectedBytes(serving.since()) : guess);
         }
 
+        boolean isUnread() {
+            return building == null && serving != null && demand.isUnread(Threads.nowMillis());
+        }
+
         Stream<MirrorMemory> holdings() {
             return Stream.of(building, serving).filter(Objects::nonNull);
         }
@@ -224,17 +228,29 @@ final class Mirrors {
         servingCount =
                 slots.values().stream().filter(slot -> slot.serving != null).count();
         if (usedBytes > maxBytes()) {
-            // What is still being built goes first.
+            // What is not read goes first, and then what is still being built.
             Slot largest = Collections.max(
                     slots.values(),
-                    Comparator.<Slot, Boolean>comparing(slot -> slot.building != null)
+                    Comparator.comparing(Slot::isUnread)
+                            .thenComparing(slot -> slot.building != null)
                             .thenComparingLong(Slot::sizeBytes));
-            largest.holdings().findFirst().ifPresent(holding -> holding.end(tooLarge()));
+            TidewaterException reason = largest.isUnread()
+                    ? new TidewaterException(ErrorCode.NOT_FOUND, "It is not read, and others need its memory")
+                    : tooLarge();
+            largest.holdings().findFirst().ifPresent(holding -> holding.end(reason));
         }
     }
 
     private boolean hasRoom() {
-        return sizeBytes() <= maxBytes();
+        return readBytes() <= maxBytes();
+    }
+
+    /** The others give way at the next tick. */
+    private long readBytes() {
+        return slots.values().stream()
+                .filter(slot -> !slot.isUnread())
+                .mapToLong(Slot::sizeBytes)
+                .sum();
     }
 
     private long sizeBytes() {
@@ -272,7 +288,8 @@ final class Mirrors {
     }
 
     private CompletableFuture<?> build(EncodedSubject encodedSubject, Slot slot, long since) {
-        MirrorBuilder builder = new MirrorBuilder(dependencies, encodedSubject, since, maxBytes() - usedBytes);
+        MirrorBuilder builder = new MirrorBuilder(
+                dependencies, encodedSubject, since, maxBytes() - readBytes(), slot.demand.wasTooLarge());
         slot.building = builder;
         return builder.start()
                 .whenCompleteAsync(

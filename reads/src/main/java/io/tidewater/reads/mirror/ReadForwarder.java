@@ -116,8 +116,8 @@ final class ReadForwarder {
     }
 
     /** Whether one more read may leave a mirror that is late. */
- boolean mayFallBack() {
- return fallbackLimiter.tryPassLate(System.nanoTime());
+    boolean mayFallBack() {
+        return fallbackLimiter.tryPassLate(System.nanoTime());
     }
 
     private void dispatch(Shard shard, WaitingReads.Read read, boolean isProbe) {

@@ -66,6 +66,25 @@ public final class RowsByKey {
                 : PartialRowMerger.ofPartials(rollup, layout.subject().columns());
     }
 
+    /** Those of some new entries that are of a shard. */
+    public byte[] entriesOf(Subject shard, byte[] entries) {
+        if (shard.shardCount() == layout.subject().shardCount()) {
+            return entries;
+        }
+        Bytes own = new Bytes();
+        for (int at = 0, size; at < entries.length; at += size) {
+            size = Long.BYTES + layout.sizeAt(entries, at + Long.BYTES);
+            if (shard.hasKey((long) Bytes.LONG.get(entries, at))) {
+                own.write(entries, at, size);
+            }
+        }
+        return Arrays.copyOf(own.array, own.at);
+    }
+
+    public Subject subject() {
+        return layout.subject();
+    }
+
     public long sizeBytes() {
         return sizeBytes;
     }
@@ -96,9 +115,17 @@ public final class RowsByKey {
 
     /** One part's rows as they are now. */
     public PartReader readPart(int part) {
+        return readPart(part, layout.subject());
+    }
+
+    /** Only those of a shard. */
+    public PartReader readPart(int part, Subject shard) {
         PartReader reader = new PartReader(layout, part);
         for (var entry : parts.get(part).entries()) {
-            reader.add(rowsOf(entry.key() * UNMIX, entry.value()));
+            long key = entry.key() * UNMIX;
+            if (shard.shardCount() == layout.subject().shardCount() || shard.hasKey(key)) {
+                reader.add(rowsOf(key, entry.value()));
+            }
         }
         return reader;
     }

@@ -59,6 +59,16 @@ public record Subject(
                 tableId, schemaVersion, viewId, rollup, columns, keyIndex, timeIndex, keepsTimeless, other, count);
     }
 
+    /** Whether the key is of its shard. */
+    public boolean hasKey(long keyWord) {
+        return shardOf(keyWord, shardCount) == shard;
+    }
+
+    /** The one of so many shards that has all of this one's keys. Their number must divide this one's. */
+    public Subject enclosing(int count) {
+        return inShard(shard % count, count);
+    }
+
     public Subject keepingTimeless(boolean keeps) {
         return new Subject(
                 tableId, schemaVersion, viewId, rollup, columns, keyIndex, timeIndex, keeps, shard, shardCount);

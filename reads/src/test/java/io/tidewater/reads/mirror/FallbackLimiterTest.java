@@ -29,7 +29,10 @@ class FallbackLimiterTest {
     void theLateReadsThatLeaveAtOnceDoNotGrowWithTheCluster(int nodes) {
         FallbackLimiter fallbackLimiter = new FallbackLimiter(() -> nodes, () -> nodes, 0);
 
-        assertThat(nodes * LongStream.range(0, 1_000).filter(_ -> fallbackLimiter.tryPassLate(0)).count())
+        assertThat(nodes
+                        * LongStream.range(0, 1_000)
+                                .filter(_ -> fallbackLimiter.tryPassLate(0))
+                                .count())
                 .isBetween(300L, 384L);
     }
 

@@ -62,6 +62,39 @@ class MirrorCopySourceTest {
     }
 
     @Test
+    void oneNodeCopiesTwoShardsOfAMirrorWhileRowsCome() {
+        round(300_000);
+        List<Subject> shards =
+                List.of(LAYOUT.subject().inShard(1, 4), LAYOUT.subject().inShard(2, 4));
+        List<RowsByKey> copies = shards.stream()
+                .map(shard -> new RowsByKey(new RowLayout(shard)))
+                .toList();
+        MirrorCopySource.Place[] places = {MirrorCopySource.Place.START, MirrorCopySource.Place.START};
+
+        for (int turn = 0, done = 0; done < 2; turn++) {
+            int index = turn % 2;
+            if (places[index].parts() == RowsByKey.PARTS) {
+                continue;
+            }
+            round(500);
+            nowNanos += MirrorCopySource.STEP_NANOS;
+            MirrorCopySource.Update update = changes.after("a", shards.get(index), places[index], original, nowNanos);
+            update.applyTo(copies.get(index), places[index]);
+            places[index] = update.place();
+            if (places[index].parts() == RowsByKey.PARTS) {
+                done++;
+                for (long key = -KEYS; key < 0; key++) {
+                    if (shards.get(index).hasKey(key)) {
+                        assertThat(bytesOf(copies.get(index).find(key))).isEqualTo(bytesOf(original.find(key)));
+                    } else {
+                        assertThat(copies.get(index).find(key)).isNull();
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
     void aCopyCannotGoOnFromAnotherMirrorOrFromTooFarBack() {
         round(300_000);
         MirrorCopySource.Place place = changes.after("a", MirrorCopySource.Place.START, original, nowNanos)
