@@ -512,7 +512,7 @@ public final class Controller {
         unresolved = planner.failOver(homes);
         // A node enters the ring in the change that shows it as up, or others would take it for one that is left to
         // queries.
-        planner.maintainRing(autoscaler, weakNodes, listing::isListed, nowMillis);
+        planner.maintainRing(autoscaler, homes, weakNodes, listing::isListed, nowMillis);
         listing.record(draft, effects.isStoreKnownDown());
         if (!draft.ring().equals(state.ring())) {
             unbalanced = true;

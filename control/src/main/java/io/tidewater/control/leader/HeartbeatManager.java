@@ -247,7 +247,7 @@ final class HeartbeatManager implements ObservedHealth {
                 reports,
                 nodeId -> matches(nodeId, session -> session.isPrompt(nowMillis)),
                 List.of(draft.ring(), draft.reads().readers()),
-                weights.haveWeight() ? SlowNodeDetector.fullTogether(draft.ring(), reports) : List.of(),
+                weights.haveWeight() && SlowNodeDetector.areManyFull(draft.ring(), reports),
                 nowMillis);
         draft.members().replaceAll((nodeId, member) -> {
             NodeSession session = sessions.get(nodeId);

@@ -109,13 +109,13 @@ final class SlowNodeDetector {
      * @param reports by node, its latest
      * @param runs whether a node is answering the controller right now. One that has stopped is for the failure detector
      * @param roles groups of nodes that do the same work. All of one may be late beside the idle rest, with nothing wrong in any
-     * @param overloaded nodes that answer late for their work, which would only fill the next
+     * @param isOverloaded whether the load makes nodes late, so that taking one off duty would only fill the next
      */
     void judge(
             Map<String, SyncReport> reports,
             Predicate<String> runs,
             List<List<String>> roles,
-            List<String> overloaded,
+            boolean isOverloaded,
             long nowMillis) {
         List<Collection<String>> groups = new ArrayList<>(roles);
         groups.add(statuses.keySet());
@@ -133,8 +133,9 @@ final class SlowNodeDetector {
                 // Among machines that are all full, some answer later than others by chance.
                 roles.stream().filter(role -> areMostSaturated(role, reports)).forEach(lateAtThis::removeAll);
             }
-            if (work == Work.ANSWERS) {
-                overloaded.forEach(lateAtThis::remove);
+            if (isOverloaded && work != Work.STORE) {
+                // A node whose disk or link has failed soon has CPU to spare.
+                lateAtThis.removeIf(id -> work == Work.ANSWERS || isFull(reports.get(id)));
             }
             noteLate(work, lateAtThis, groups, nowMillis);
         }
@@ -165,15 +166,14 @@ final class SlowNodeDetector {
         });
     }
 
-    /** The nodes that their own work fills, if those are several and a quarter of all. */
-    static List<String> fullTogether(List<String> nodeIds, Map<String, SyncReport> reports) {
-        List<String> full = nodeIds.stream()
-                .filter(id -> {
-                    SyncReport report = reports.get(id);
-                    return report != null && report.usage().fills(report.cpuPercent());
-                })
-                .toList();
-        return full.size() > 1 && 4 * full.size() >= nodeIds.size() ? full : List.of();
+    /** Whether several are, and a quarter of all. */
+    static boolean areManyFull(List<String> nodeIds, Map<String, SyncReport> reports) {
+        long full = nodeIds.stream().filter(id -> isFull(reports.get(id))).count();
+        return full > 1 && 4 * full >= nodeIds.size();
+    }
+
+    private static boolean isFull(@Nullable SyncReport report) {
+        return report != null && report.cpuPercent() > CpuLoad.SPARE_PERCENT;
     }
 
     private static boolean areMostSaturated(Collection<String> nodeIds, Map<String, SyncReport> reports) {

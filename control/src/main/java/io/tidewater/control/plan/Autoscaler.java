@@ -79,7 +79,7 @@ public final class Autoscaler {
         readersNeededAtMillis = nowMillis;
     }
 
-    Resize resizeRing(NodeEligibility nodes, long nowMillis) {
+    Resize resizeRing(NodeEligibility nodes, Newcomers newcomers, long nowMillis) {
         List<String> ring = nodes.draft().ring();
         // A cold node needs twice the CPU, which moves to other cold nodes would only prolong.
         if (!areMany(ring, id -> cpu(nodes, id) > BUSY_LOG_PERCENT && nodes.isWarm(id))
@@ -87,7 +87,7 @@ public final class Autoscaler {
             ringHadCpuAtMillis = nowMillis;
         }
         long full = ring.stream()
-                .filter(id -> nodes.health().cpu(id).saturated() && nodes.isFull(id) && nodes.isWarm(id))
+                .filter(id -> nodes.health().cpu(id).saturated() && nodes.isFilledByRows(id) && nodes.isWarm(id))
                 .count();
         if (2 * full <= ring.size() || !haveOthersCpu(nodes, ring, Member.Role.INGEST)) {
             ringNotFullAtMillis = nowMillis;
@@ -95,6 +95,10 @@ public final class Autoscaler {
         if (areMany(ring, id -> cpu(nodes, id) > CALM_PERCENT)
                 || ring.stream().anyMatch(id -> backlog(nodes, id) > CALM_BACKLOG_PERCENT || !nodes.isOnDuty(id))) {
             ringNeededAtMillis = nowMillis;
+        }
+        if (nodes.isSurging() && ring.stream().anyMatch(id -> newcomers.contains(id) && isUnused(nodes, id))) {
+            ringNotFullAtMillis = nowMillis;
+            ringHadCpuAtMillis = nowMillis;
         }
         long stillMillis = nowMillis - replicasMovedAtMillis;
         double rows = (double) nodes.health().weights().totalRowsPerSecond();
@@ -144,12 +148,16 @@ public final class Autoscaler {
         // New readers load their mirrors from the leaders. While those are full, only a lack of memory is worth that.
         boolean lackCpu = nowMillis - readersHadCpuAtMillis >= READERS_LASTING_MILLIS
                 && readersGrowth.mayRepeat(lookups, nowMillis)
-                && (!nodes.isRingFull() || nowMillis - readersHadCpuAtMillis >= STUCK_MILLIS);
+                && (!nodes.isSurging() || nowMillis - readersHadCpuAtMillis >= STUCK_MILLIS);
         if (lackCpu || (areFull && readersGrowth.millisSince(nowMillis) >= RELIEF_MILLIS)) {
             readersGrowth.note(lookups, nowMillis);
             return Resize.DOUBLE;
         }
         return nowMillis - readersNeededAtMillis >= CALM_MILLIS ? Resize.SHRINK : Resize.KEEP;
+    }
+
+    private static boolean isUnused(NodeEligibility nodes, String nodeId) {
+        return nodes.isOnDuty(nodeId) && nodes.mayGainReplicas(nodeId) && !nodes.isFull(nodeId);
     }
 
     /** The survivors of a zone are about to get its replicas too, and would be overloaded before the ring could grow. */

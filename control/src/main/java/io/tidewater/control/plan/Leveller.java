@@ -117,7 +117,7 @@ final class Leveller {
     }
 
     private boolean isOverloaded(String nodeId) {
-        return nodes.isFull(nodeId) && nodes.health().cpu(nodeId).saturated();
+        return nodes.isFilledByRows(nodeId) && nodes.health().cpu(nodeId).saturated();
     }
 
     /** The newcomers that need no more steps. */

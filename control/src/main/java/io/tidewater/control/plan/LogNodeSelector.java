@@ -159,10 +159,11 @@ final class LogNodeSelector {
         Comparator<Member> preference = Comparator.comparing((Member member) -> nodes.isWeak(member.id()))
                 .thenComparing(preference(draft.reads(), nodes.committers()));
         List<String> recruits = new ArrayList<>();
+        int idleQuota = idleQuota();
         for (Member member :
                 draft.members().values().stream().sorted(preference).toList()) {
             if (!present.contains(member.id())
-                    && counts.getOrDefault(member.zone(), 0) < quota
+                    && counts.getOrDefault(member.zone(), 0) < (isBusyReading(member.id()) ? idleQuota : quota)
                     && eligible.test(member.id())
                     && !nodes.health().isLost(member.id())
                     && !isSpared(member)) {
@@ -171,6 +172,14 @@ final class LogNodeSelector {
             }
         }
         return recruits.stream().sorted().toList();
+    }
+
+    /** A large cluster's ring gains no CPU by growing onto such a node. */
+    private boolean isBusyReading(String nodeId) {
+        return nodes.movesSparingly()
+                && nodes.health().cpu(nodeId).isBusy()
+                && (draft.reads().readers().contains(nodeId)
+                        || draft.reads().hubs().contains(nodeId));
     }
 
     private Map<String, Integer> countByZone(List<String> nodeIds) {

@@ -17,6 +17,9 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
     /** What a robbed machine's load has beyond its work, with stolen time counted twice. */
     private static final int ROBBED_PERCENT = 30;
 
+    /** A full machine on which the log's work gets less than this is compiling, is robbed by its host, or is full of reads. */
+    private static final int OWN_WORK_PERCENT = 60;
+
     boolean isRunning(Member member) {
         return member.state().isRunning() && health.isAnswering(member.id());
     }
@@ -59,12 +62,22 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
         return !nodeIds.isEmpty() && 4 * nodeIds.stream().filter(condition).count() >= nodeIds.size();
     }
 
+    /** Whether its machine has no CPU to spare, whatever takes it. */
     boolean isFull(String nodeId) {
-        return health.usage(nodeId).fills(health.cpu(nodeId).percent());
+        return health.cpu(nodeId).percent() > CpuLoad.SPARE_PERCENT;
+    }
+
+    boolean isFilledByRows(String nodeId) {
+        return isFull(nodeId) && health.usage(nodeId).cpuPercent() > OWN_WORK_PERCENT;
     }
 
     boolean isRingFull() {
         return areMany(draft.ring(), this::isFull);
+    }
+
+    /** Whether the ring is full while it takes rows, and not only because its nodes share a busy machine. */
+    boolean isSurging() {
+        return health.weights().haveWeight() && isRingFull();
     }
 
     boolean isShortOfDisk(String nodeId) {
@@ -74,7 +87,7 @@ record NodeEligibility(StateDraft draft, ObservedHealth health) {
     /** Whether its own work leaves it too little CPU or disk for a neighbour's partitions. */
     boolean isShortOfRoom(String nodeId) {
         return health.usage(nodeId).cpuPercent() > Autoscaler.BUSY_LOG_PERCENT
-                || isFull(nodeId)
+                || isFilledByRows(nodeId)
                 || isShortOfDisk(nodeId);
     }
 

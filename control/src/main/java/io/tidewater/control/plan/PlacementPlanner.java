@@ -49,8 +49,9 @@ public final class PlacementPlanner {
     }
 
     /** Adds the listed nodes that the ring has places for, and takes out those that are lost or draining while three others remain. */
-    public void maintainRing(Autoscaler autoscaler, WeakNodes weakNodes, Predicate<String> isListed, long nowMillis) {
-        logNodeSelector.maintain(autoscaler.resizeRing(nodes, nowMillis), isListed);
+    public void maintainRing(
+            Autoscaler autoscaler, Homes homes, WeakNodes weakNodes, Predicate<String> isListed, long nowMillis) {
+        logNodeSelector.maintain(autoscaler.resizeRing(nodes, homes.newcomers(), nowMillis), isListed);
         for (String nodeId : weakNodes.toReplace(nodes, nowMillis)) {
             if (weakNodes.mayReplaceOneOf(draft.ring().size(), nowMillis)
                     && logNodeSelector.replaceBySpare(nodeId, isListed)) {

@@ -99,7 +99,7 @@ final class ShardPlanner {
         for (Table table : tables.values()) {
             int count = Math.max(1, table.owners.size());
             // New shards are loaded from the leaders, so while those are full a table waits until it must be divided.
-            boolean hasOutgrown = (table.owners.isEmpty() && !nodes.isRingFull())
+            boolean hasOutgrown = (table.owners.isEmpty() && !nodes.isSurging())
                     || table.bytes() > count * LARGEST_SHARD * usualBudgetBytes
                     || table.readsPerSecond > 2 * count * READS_PER_SHARD;
             if (hasOutgrown && table.formerOwners.isEmpty() && wantedCount(table) > count && isAffordable(table)) {

@@ -58,7 +58,8 @@ public final class WeakNodes {
         if (!cpu.latelySaturated() || cpu.percent() <= CpuLoad.SPARE_PERCENT || !nodes.isWarm(nodeId)) {
             return false;
         }
-        if (!nodes.isFarBusierThanMost(nodeId)) {
+        // Where many are full, the load explains it.
+        if (!nodes.isFarBusierThanMost(nodeId) || nodes.isSurging()) {
             return false;
         }
         Map<String, Double> costs = costsOfRows(nodes);

@@ -2,11 +2,14 @@ package io.tidewater.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ReadPlacement;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -137,6 +140,55 @@ class MovesUnderLoadTest {
         traffic.run(6);
 
         assertThat(cluster.state().members().get(full.getFirst()).isOnDuty()).isEqualTo(staysOnDuty);
+    }
+
+    @Test
+    void aRingThatReadsHaveFilledNeitherFindsSlowNodesNorReplacesAny() {
+        cluster = RolesByLoadTest.withDefaults(60, 256);
+        traffic = new Traffic(cluster).add(1, "producer", 20_000, 1.2e6, 0);
+        List<String> ring = cluster.state().ring();
+        ring.subList(0, 5).forEach(id -> traffic.stolenPercent.put(id, 70));
+        traffic.run(4);
+
+        Map<String, Integer> micros = cluster.nodes.keySet().stream()
+                .collect(Collectors.toMap(id -> id, id -> id.equals(ring.getFirst()) ? 50_000 : 500));
+        cluster.nodes.values().forEach(node -> node.link.setAnswerMicros(micros));
+        traffic.run(70);
+
+        assertThat(cluster.state().members().values()).allMatch(Member::isOnDuty);
+        assertThat(cluster.state().ring()).isEqualTo(ring);
+    }
+
+    @Test
+    void aRingUsesTheZoneThatHasReturnedBeforeItGrows() {
+        start(60).add(1, "producer", 20_000, 1e6, 0).run(5);
+        List<String> zone = cluster.state().ring().stream()
+                .filter(id -> cluster.nodes.get(id).member.zone().equals("z1"))
+                .toList();
+        zone.forEach(cluster::kill);
+        traffic.run(3);
+        zone.forEach(id -> cluster.start(id, "z1"));
+        traffic.run(5);
+
+        traffic.rates.replaceAll((_, rate) -> 9 * rate / 2);
+        for (int second = 0; cluster.state().ring().size() == 12; second++) {
+            assertThat(second).isLessThan(90);
+            traffic.run(1);
+        }
+        assertThat(zone).allMatch(id -> traffic.led().getOrDefault(id, 0L) > 50_000);
+    }
+
+    @Test
+    void aRingThatGrowsLeavesBusyReadersAndHubsToTheirReads() {
+        start(27).add(1, "producer", 20_000, 8e6, 0);
+        ReadPlacement reads = cluster.state().cluster().reads();
+        List<String> reading =
+                Stream.concat(reads.readers().stream(), reads.hubs().stream()).toList();
+        reading.forEach(id -> traffic.stolenPercent.put(id, 55));
+
+        traffic.run(12);
+
+        assertThat(cluster.state().ring()).hasSizeGreaterThan(12).doesNotContainAnyElementsOf(reading);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.tidewater.spi.cluster.Member.Role.INGEST;
 import static io.tidewater.spi.cluster.Member.Role.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.control.state.Command;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
@@ -239,6 +240,8 @@ class RolesByLoadTest {
         List<String> quarter = ring().subList(0, Math.ceilDiv(ring().size(), 4));
         press(quarter, Math.min(percent, 65), 0);
         quarter.forEach(id -> cluster.nodes.get(id).link.setCpuPercent(Math.min(percent, 90)));
+        ring().forEach(id -> cluster.nodes.get(id).link.setLoad(new LeaderLoad(10_000, List.of())));
+        cluster.run(500);
     }
 
     @Test
