@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HedgedRound<T> implements LeaderRound<T> {
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-    private static final long MOST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Until enough leaders have answered to go by. */
+    private static final long FIRST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A leader is late when it has taken this many times as long as all but an eighth of them. */
     private static final int LATE_FACTOR = 3;
@@ -41,8 +44,19 @@ final class HedgedRound<T> implements LeaderRound<T> {
     private final StandIns<T> standIns;
     private final LateNodes lateNodes;
     private final ScheduledExecutorService timer;
+    private final LongSupplier clockNanos;
 
     HedgedRound(LeaderRound<T> leaders, StandIns<T> standIns, LateNodes lateNodes, ScheduledExecutorService timer) {
+        this(leaders, standIns, lateNodes, timer, System::nanoTime);
+    }
+
+    HedgedRound(
+            LeaderRound<T> leaders,
+            StandIns<T> standIns,
+            LateNodes lateNodes,
+            ScheduledExecutorService timer,
+            LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
         this.leaders = leaders;
         this.standIns = standIns;
         this.lateNodes = lateNodes;
@@ -55,7 +69,7 @@ final class HedgedRound<T> implements LeaderRound<T> {
     }
 
     private final class Race {
-        private final long startNanos = System.nanoTime();
+        private final long startNanos = clockNanos.getAsLong();
         private final Map<String, List<T>> itemsByLeader;
         private final Map<String, Part> parts;
         private final int stragglers;
@@ -73,7 +87,7 @@ final class HedgedRound<T> implements LeaderRound<T> {
             this.unanswered = itemsByLeader.size();
             this.stragglers = Math.max(1, unanswered / 8);
             this.few = Math.max(FEW, stragglers);
-            this.patienceNanos = unanswered <= stragglers ? LEAST_PATIENCE_NANOS : MOST_PATIENCE_NANOS;
+            this.patienceNanos = unanswered <= stragglers ? LEAST_PATIENCE_NANOS : FIRST_PATIENCE_NANOS;
         }
 
         Map<String, CompletableFuture<List<T>>> start() {
@@ -96,8 +110,7 @@ final class HedgedRound<T> implements LeaderRound<T> {
         private synchronized void countAnswer() {
             unanswered--;
             if (unanswered == stragglers) {
-                patienceNanos = Math.clamp(
-                        LATE_FACTOR * (System.nanoTime() - startNanos), LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+                patienceNanos = Math.max(LATE_FACTOR * (clockNanos.getAsLong() - startNanos), LEAST_PATIENCE_NANOS);
             } else if (unanswered == 0 && alarm != null) {
                 alarm.cancel(false);
             }
@@ -105,12 +118,14 @@ final class HedgedRound<T> implements LeaderRound<T> {
 
         private void watch() {
             synchronized (this) {
-                long leftNanos = startNanos + patienceNanos - System.nanoTime();
+                long leftNanos = startNanos + patienceNanos - clockNanos.getAsLong();
                 if (unanswered == 0) {
                     return;
                 }
                 if (leftNanos > 0 || unanswered > few) {
-                    long pauseNanos = leftNanos > 0 ? Math.min(leftNanos, LEAST_PATIENCE_NANOS) : MOST_PATIENCE_NANOS;
+                    long pauseNanos = leftNanos > 0 && patienceNanos <= FIRST_PATIENCE_NANOS
+                            ? Math.min(leftNanos, LEAST_PATIENCE_NANOS)
+                            : FIRST_PATIENCE_NANOS;
                     alarm = timer.schedule(this::watch, pauseNanos, TimeUnit.NANOSECONDS);
                     return;
                 }

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -89,6 +90,30 @@ class HedgedRoundTest {
                         .forEach(number ->
                                 requireNonNull(answers.get("n" + number)).complete(List.of())))
                 .get();
+        assertThat(hedged.take()).isEqualTo("n0");
+    }
+
+    @Test
+    void theSlowestOfLeadersThatAreAllSlowAreNotLate() throws Exception {
+        Map<String, List<Integer>> items =
+                IntStream.range(0, 64).boxed().collect(Collectors.toMap(number -> "n" + number, List::of));
+        Map<String, CompletableFuture<List<Integer>>> answers =
+                LeaderRound.each(items, (_, _) -> new CompletableFuture<>());
+        AtomicLong nanos = new AtomicLong();
+        new HedgedRound<Integer>(_ -> answers, this::standIn, lateNodes, timer, nanos::get).ask(items);
+
+        timer.submit(() -> {
+                    nanos.set(TimeUnit.SECONDS.toNanos(2));
+                    IntStream.range(1, 64)
+                            .forEach(number ->
+                                    requireNonNull(answers.get("n" + number)).complete(List.of()));
+                    nanos.set(TimeUnit.SECONDS.toNanos(5));
+                })
+                .get();
+        timer.schedule(() -> {}, 300, TimeUnit.MILLISECONDS).get();
+        assertThat(hedged).isEmpty();
+
+        nanos.set(TimeUnit.SECONDS.toNanos(6));
         assertThat(hedged.take()).isEqualTo("n0");
     }
 

@@ -33,7 +33,7 @@ public final class ThreadPriorities {
 
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final Pattern PROMPT = Pattern.compile(
-            "(log-sync|controller|raft-[a-z]+|cluster-listene|(log|native|reads|trips|peers|control|heartbeats)-\\d[-\\d]*)\\s*");
+            "(log-sync|controller|raft-[a-z]+|cluster-listene|stages|(log|native|reads|trips|peers|control|heartbeats)-\\d[-\\d]*)\\s*");
 
     /**
      * Requests wait for these too, or cost more while they are behind. They have the same share as the busy threads that take rows in, so

@@ -305,6 +305,9 @@ final class BatchExecution<S, P> {
         private final Round<P> round;
         private @Nullable Future<?> alarm;
 
+        /** How long the latest response took. */
+        private long heardNanos;
+
         RoundTrip(Map<String, int[]> leaders) {
             Set<String> silent = withFailed(lateNodes.silent());
             round = progress.beginRound(
@@ -371,6 +374,7 @@ final class BatchExecution<S, P> {
         private void hear(String node, @Nullable Response response, @Nullable Throwable failure) {
             if (response != null) {
                 lateNodes.answered(node);
+                heardNanos = System.nanoTime() - startNanos;
                 long bytes = response.sizeBytes();
                 rowBytes += bytes;
                 dependencies.rows().take(bytes);
@@ -427,11 +431,14 @@ final class BatchExecution<S, P> {
                     || round.awaited().contains(dependencies.node().nodeId())) {
                 return;
             }
-            boolean probes = System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(PROBE_MILLIS);
+            long waitedNanos = System.nanoTime() - startNanos;
+            boolean probes = waitedNanos >= TimeUnit.MILLISECONDS.toNanos(PROBE_MILLIS);
+            // Among busy nodes every round has its last few, and a cut for each would ask all leaders twice.
+            boolean standOut = waitedNanos >= 2 * heardNanos;
             for (String node : round.awaited()) {
                 if (probes && dependencies.node().peers().silentMillis(node) >= PROBE_MILLIS) {
                     lateNodes.missed(node, startNanos);
-                } else if (chosen == null && followersCanReplace(node)) {
+                } else if (standOut && chosen == null && followersCanReplace(node)) {
                     whenDone(chooseCut(), (_, _) -> abandonLateNodes());
                 }
             }
