@@ -115,8 +115,13 @@ final class PieceCursor implements AutoCloseable {
     }
 
     /** Chooses the pieces and reads the first page. */
-    synchronized ReadProtocol.Opened begin(long cursorId) {
-        stage.readWaits().awaitSteps(share.tail(), ends, divisible, deadline.atMostMillis(plan.timeoutMillis() / 2));
+    ReadProtocol.Opened begin(long cursorId) {
+        return begin(cursorId, plan.timeoutMillis() / 2);
+    }
+
+    /** @param waitMillis the longest that it waits for the stage */
+    synchronized ReadProtocol.Opened begin(long cursorId, long waitMillis) {
+        stage.readWaits().awaitSteps(share.tail(), ends, divisible, deadline.atMostMillis(waitMillis));
         ReadProtocol.Opened chosen;
         try (FallbackBudget.Turn _ = stage.readWaits().takeTurn(share.tail(), deadline)) {
             chosen = choose();

@@ -142,7 +142,11 @@ public final class PieceRoute implements ReadSource<PieceRoute.Shape, Manifest.E
             return Skipped.DECLINED;
         }
         try (PieceCursor cursor = new PieceCursor(stage, parts, saved, plan, share, beforeWaiting)) {
-            ReadProtocol.Page page = cursor.begin(ReadProtocol.NO_MORE + 1).first();
+            // A search that left its batch would only wait again by itself, and hold a short query's place meanwhile.
+            long waitMillis =
+                    shape.selection().search() == null ? plan.timeoutMillis() / 2 : plan.timeoutMillis() / 10 * 9;
+            ReadProtocol.Page page =
+                    cursor.begin(ReadProtocol.NO_MORE + 1, waitMillis).first();
             return page != null && page.cursor() == ReadProtocol.NO_MORE
                     ? new Rows(
                             page.rows(), Objects.requireNonNull(page.progress()).left())
