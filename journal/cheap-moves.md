@@ -74,6 +74,20 @@ So a move on calm nodes never cost much CPU: a tenth of a core for these drains,
 **The zone's return was worse with the changes, and why is not known.** The slow seconds came 8 to 20 s after the restart. In the last column no logged partition changed its epoch until the 28th, so no handover seems to have been waited for.
 The returning nodes served clients with cold code, since warm-up was off, and views lagged by 3 to 6 s in all three runs. The late acks had been refused with a hint within 0.2 s, probably for that lag. It was not repeated with warm-up.
 
+## Cuts on 126 full nodes
+
+A surge of 12M rows a second ran on 126 machines with the loan, but before swaps took writes and the log heard news by itself. Reads then failed with partitions that "could not be reached in time". From its counters:
+
+| Seen | Change, not yet measured |
+|---|---|
+| From the 40th second, 11,600 calls for cuts a second brought 5,000 for followers to vouch. A leader was late at 250 ms at most, so every round had its slowest eighth vouched for, on the logs' threads | A leader is late at three times the others' time, however long that is |
+| In the first 20 s there were 63 batches a second, about 40 rounds of cuts and 133 repeated reads. A batch asked for a cut about its last eight nodes, however slow the others had been | It asks only once it has waited twice as long as for its latest answer. This has no test of its own |
+| The thread that times cuts and their retries ran for 2% of the time, and waited for a core for 70% | It is one of the light threads |
+| The thread that gave the log its news waited for 37 cores in all, while the controller made 20 changes a second | The log no longer needs it |
+
+A committer that gave 115 seals no answer within 10 s had become a log node as the ring grew. It was full, and its commits took 4 s in place of 0.8. That was not changed.
+Nor was `PlacementFile`, which encodes the whole placement at every change of replicas, and had about 9% of six nodes' samples at the run's end.
+
 ## Options that were not built
 
 | Option | Why not |

@@ -39,9 +39,8 @@ public final class ThreadPriorities {
      * Requests wait for these too, or cost more while they are behind. They have the same share as the busy threads that take rows in, so
      * that a full node takes no more rows than it can seal, derive from and read.
      */
-    private static final Pattern NEEDED =
-            Pattern.compile("(http-\\d|ForkJoinPool-1-|write-queue|stages|lake-(seal|hurried)"
-                    + "|stage-(mark|step|gaps|chain|save)|batch-|ZWorker|ZDriver|VM Thread|C[12] CompilerThre).*\\s*");
+    private static final Pattern NEEDED = Pattern.compile("(http-\\d|ForkJoinPool-1-|write-queue|lake-(seal|hurried)"
+            + "|stage-(mark|step|gaps|chain|save)|batch-|ZWorker|ZDriver|VM Thread|C[12] CompilerThre).*\\s*");
 
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int REVIEWS_PER_SEARCH = 5;
