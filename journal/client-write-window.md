@@ -103,3 +103,15 @@ Single runs. The first with these changes had the model's second rule, and none 
 | Both windows changed | Stands still | **All 2.4M** | **0.8 s** |
 
 The two windows were not measured apart. In a later run, in which a view's lag had writes refused, acknowledgments took up to 23 s, and every caller of the usual load had its answer or a hint within 1.3 s.
+
+### Cold nodes, and one killed
+
+The surge began at the fifth second and lasted 75 s, with default settings. The busiest leader was killed halfway. These are single runs with all of the day's changes so far, and the times are the usual load's. No answer was wrong, and no write failed.
+
+| Build | Rows a second | Worst ack p99 of 5 s | Ack or hint, at most | Reads failed | Last 5 s in which reads took seconds |
+|---|---|---|---|---|---|
+| "Join a stage's overdue steps while they are small" | 2.0M | 28 s | 1.3 s | 41 of 2,502 | Ended 45 s after the surge |
+| "Record cheap moves on six real nodes" | 2.2M | 21 s | 1.3 s | **0** | Ended 10 s after it |
+
+In the first, full nodes were taken for slow ones, which made 1,700 epochs during the recovery, and lagging views had some producers refused for 20 s. In the second, lookups still passed their limit of 100 ms in three later stretches of 5 s.
+The usual load has bulk producers too, and the benchmark does not time the small ones apart. A second checker's quiet HTTP writes took up to 3.6 s in the second run.
