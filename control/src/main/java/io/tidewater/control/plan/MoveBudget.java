@@ -25,6 +25,9 @@ public final class MoveBudget {
     /** What a round may cost, for each log node. */
     private static final int PRICE_PER_NODE = 12;
 
+    /** No rows are so dear that fewer could fill a node. Its machine is then busy with something else. */
+    private static final long FILLING_ROWS_PER_SECOND = 500;
+
     /** A read waits for every log node, so a larger ring rests longer after a round for order. */
     private static final long REST_MILLIS_PER_NODE = 1_000;
 
@@ -73,7 +76,7 @@ public final class MoveBudget {
     void beginRound(NodeEligibility nodes, long nowMillis) {
         int ringSize = nodes.draft().ring().size();
         long rows = nodes.health().weights().totalRowsPerSecond();
-        boolean isFull = nodes.isRingFull() && rows > 0;
+        boolean isFull = nodes.isRingFull() && rows >= FILLING_ROWS_PER_SECOND * ringSize;
         boolean hasWeight = nodes.health().weights().haveWeight();
         boolean isLoaded =
                 isFull || hasWeight || nodes.draft().reads().readers().stream().anyMatch(nodes::isRead);
@@ -84,7 +87,8 @@ public final class MoveBudget {
             surges.add(round);
         }
         isRecovering = hasWeight && surges.stream().anyMatch(past -> 2 * rows < past.rowsPerSecond());
-        if (isRecovering || (isFull && rounds.stream().anyMatch(past -> rows < KEPT_ROWS * past.rowsPerSecond()))) {
+        if (isRecovering
+                || (isFull && hasWeight && rounds.stream().anyMatch(past -> rows < KEPT_ROWS * past.rowsPerSecond()))) {
             priceLeft = 0;
         } else {
             priceLeft = isFull || hasWeight ? (long) PRICE_PER_NODE * ringSize : Long.MAX_VALUE;

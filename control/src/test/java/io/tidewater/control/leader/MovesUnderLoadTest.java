@@ -175,7 +175,7 @@ class MovesUnderLoadTest {
             assertThat(second).isLessThan(90);
             traffic.run(1);
         }
-        assertThat(zone).allMatch(id -> traffic.led().getOrDefault(id, 0L) > 50_000);
+        assertThat(zone).allMatch(id -> traffic.led().getOrDefault(id, 0L) > 300_000);
     }
 
     @Test
@@ -189,6 +189,18 @@ class MovesUnderLoadTest {
         traffic.run(12);
 
         assertThat(cluster.state().ring()).hasSizeGreaterThan(12).doesNotContainAnyElementsOf(reading);
+    }
+
+    @Test
+    void aTrickleOfRowsOnBusyMachinesHoldsNoMoveUp() {
+        cluster = RolesByLoadTest.withGrownRing(3, 256);
+        traffic = new Traffic(cluster).add(1, "producer", 300, 900, 0);
+        cluster.start("n3", "z0");
+        cluster.nodes.keySet().forEach(id -> traffic.stolenPercent.put(id, 100));
+
+        traffic.run(60);
+
+        Placements.assertEven(cluster, 4);
     }
 
     @Test
