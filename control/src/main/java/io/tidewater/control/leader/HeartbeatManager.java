@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * suspected node gets less time to answer it.
  */
 final class HeartbeatManager implements ObservedHealth {
+    /** The logs of a full ring fall silent for seconds, and each failover for that fills it further. */
+    private static final long OVERLOADED_LINK_MILLIS = 3_000;
+
     private static final long ARRIVAL_MILLIS = 2_000;
     /** The leader is called far more often than this, so a longer gap means that it was paused itself. */
     private static final long OWN_PAUSE_MILLIS = 150;
@@ -52,6 +55,7 @@ final class HeartbeatManager implements ObservedHealth {
     private final Set<String> newcomers = new HashSet<>();
 
     private final PartitionWeights weights;
+    private boolean isOverloaded;
 
     private ControlState state;
     private List<String> awaited = List.of();
@@ -243,11 +247,12 @@ final class HeartbeatManager implements ObservedHealth {
         caughtUpPublishedAtMillis = publishes ? nowMillis : caughtUpPublishedAtMillis;
         Map<String, SyncReport> reports = new HashMap<>();
         forEachReport(reports::put);
+        isOverloaded = weights.haveWeight() && SlowNodeDetector.areManyFull(draft.ring(), reports);
         slowNodes.judge(
                 reports,
                 nodeId -> matches(nodeId, session -> session.isPrompt(nowMillis)),
                 List.of(draft.ring(), draft.reads().readers()),
-                weights.haveWeight() && SlowNodeDetector.areManyFull(draft.ring(), reports),
+                isOverloaded,
                 nowMillis);
         draft.members().replaceAll((nodeId, member) -> {
             NodeSession session = sessions.get(nodeId);
@@ -370,7 +375,11 @@ final class HeartbeatManager implements ObservedHealth {
     public boolean areDisconnected(String nodeId, String otherId) {
         return !linkDetector.isEmpty()
                 && linkDetector.wasBroken(
-                        nodeId, otherId, nowMillis - Math.max(extraMillis(nodeId), extraMillis(otherId)));
+                        nodeId,
+                        otherId,
+                        nowMillis
+                                - Math.max(extraMillis(nodeId), extraMillis(otherId))
+                                - (isOverloaded ? OVERLOADED_LINK_MILLIS : 0));
     }
 
     @Override

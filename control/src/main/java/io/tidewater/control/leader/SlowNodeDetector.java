@@ -133,8 +133,8 @@ final class SlowNodeDetector {
                 // Among machines that are all full, some answer later than others by chance.
                 roles.stream().filter(role -> areMostSaturated(role, reports)).forEach(lateAtThis::removeAll);
             }
-            if (isOverloaded && work != Work.STORE) {
-                // A node whose disk or link has failed soon has CPU to spare.
+            if (isOverloaded) {
+                // A node whose disk, link or store has failed sooner or later has CPU to spare.
                 lateAtThis.removeIf(id -> work == Work.ANSWERS || isFull(reports.get(id)));
             }
             noteLate(work, lateAtThis, groups, nowMillis);

@@ -163,7 +163,7 @@ final class LogNodeSelector {
         for (Member member :
                 draft.members().values().stream().sorted(preference).toList()) {
             if (!present.contains(member.id())
-                    && counts.getOrDefault(member.zone(), 0) < (isBusyReading(member.id()) ? idleQuota : quota)
+                    && counts.getOrDefault(member.zone(), 0) < (isNeededElsewhere(member.id()) ? idleQuota : quota)
                     && eligible.test(member.id())
                     && !nodes.health().isLost(member.id())
                     && !isSpared(member)) {
@@ -174,12 +174,13 @@ final class LogNodeSelector {
         return recruits.stream().sorted().toList();
     }
 
-    /** A large cluster's ring gains no CPU by growing onto such a node. */
-    private boolean isBusyReading(String nodeId) {
+    /** A large cluster's ring would gain little by growing onto a busy reader or hub, or a committer, and all would wait for it. */
+    private boolean isNeededElsewhere(String nodeId) {
+        boolean reads =
+                draft.reads().readers().contains(nodeId) || draft.reads().hubs().contains(nodeId);
         return nodes.movesSparingly()
-                && nodes.health().cpu(nodeId).isBusy()
-                && (draft.reads().readers().contains(nodeId)
-                        || draft.reads().hubs().contains(nodeId));
+                && ((reads && nodes.health().cpu(nodeId).isBusy())
+                        || (nodes.committers().contains(nodeId) && nodes.isSurging()));
     }
 
     private Map<String, Integer> countByZone(List<String> nodeIds) {

@@ -189,6 +189,8 @@ class MovesUnderLoadTest {
         traffic.run(12);
 
         assertThat(cluster.state().ring()).hasSizeGreaterThan(12).doesNotContainAnyElementsOf(reading);
+        assertThat(cluster.state().tables().values())
+                .noneMatch(table -> cluster.state().ring().contains(table.committer()));
     }
 
     @Test
@@ -201,6 +203,19 @@ class MovesUnderLoadTest {
         traffic.run(60);
 
         Placements.assertEven(cluster, 4);
+    }
+
+    @Test
+    void aFullRingBelievesABrokenLinkOnlyOnceItHasLasted() {
+        start(6).add(1, "producer", 2_000, 6e6, 0).run(6);
+        List<String> others = List.of("n1", "n2", "n3", "n4", "n5");
+        cluster.nodes.get("n0").cutFrom.addAll(others);
+        others.forEach(id -> cluster.nodes.get(id).cutFrom.add("n0"));
+
+        traffic.run(3);
+        assertThat(traffic.epochs).isZero();
+        traffic.run(3);
+        assertThat(traffic.led()).doesNotContainKey("n0");
     }
 
     @Test
