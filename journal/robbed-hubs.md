@@ -2,7 +2,8 @@
 
 **Problem.** On 300 two-core machines, lookups away from moves had a p99 of 152 ms from the write, where the limit is 100. A round hears 60 leaders through six hubs. Hosts took 8% of a leader's time and 14% of a hub's.
 
-**Result.** In a simulation, the p99 of the read falls from 180 ms to 131 for no more calls to leaders. **That would still miss the limit.** All figures here are simulated.
+**Result.** In a simulation, the p99 of the read falls from 180 ms to 131 for no more calls to leaders. **That would still miss the limit.** All figures here are simulated, but for one.
+On 126 machines, before this change, 277 of 19,083 rounds took over 50 ms. In all but 14 of those, half of the partitions had been proved within 40 ms, and three of the hubs were last in 245.
 
 ## The model
 
