@@ -6,6 +6,7 @@ import static io.tidewater.spi.cluster.Member.Work.STORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
+import io.tidewater.control.plan.LeaderLoad;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.Member.Work;
@@ -153,6 +154,39 @@ class HalfFailedNodesTest {
         assertThat(IntStream.range(0, 60).filter(i -> !before.get(i).contains(victim)))
                 .allMatch(i -> before.get(i).equals(after.get(i)));
         Placements.assertEven(cluster, 12);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NETWORK", "DISK", "STORE"})
+    void inAFullRingANodeIsSlowOnlyOnceItHasCpuToSpare(Work work) {
+        start(6);
+        cluster.nodes.values().forEach(node -> {
+            node.link.setCpuPercent(100);
+            node.link.setLoad(new LeaderLoad(100_000, List.of()));
+        });
+        run(1_000);
+        fail(work, List.of("n4"));
+        run(20_000);
+        assertThat(slow()).isEmpty();
+
+        cluster.nodes.get("n4").link.setCpuPercent(30);
+        runUntil(10_000, () -> slow().equals(Map.of("n4", work)));
+    }
+
+    /** The state does not say since when a slow node has been prompt, so each leader of the controller counts anew. */
+    @Test
+    void expectedFailureElectionsProlongAProbation() {
+        start(6);
+        fail(DISK, List.of("n4"));
+        runUntil(5_000, () -> !slow().isEmpty());
+        faults.clear();
+
+        for (int election = 0; election < 4; election++) {
+            cluster.elect(0);
+            run(10_000);
+        }
+
+        assertThat(slow()).containsOnlyKeys("n4");
     }
 
     @Test
