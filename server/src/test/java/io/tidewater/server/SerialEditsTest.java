@@ -418,36 +418,103 @@ class SerialEditsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            back_deleted | true | DELETE FROM $t WHERE id = 1 | [2,12]
-            back_updated | true | UPDATE $t SET a = 100 WHERE id = 1 | [1,110] [2,12]
-            back_erased | true | ERASE FROM $t WHERE id = 1 | [2,12]
-            back_queued | false | DELETE FROM $t WHERE id = 1 | [2,12]
+            back_deleted | DELETE FROM $t WHERE id = 1 | [2,12]
+            back_updated | UPDATE $t SET a = 100 WHERE id = 1 | [1,110] [2,12]
+            back_erased | ERASE FROM $t WHERE id = 1 | [2,12]
             """)
-    void aSmallInsertWritesBackNoRowThatAnEditHasChanged(String table, boolean isFirst, String edit, String left) {
-        createPair(table);
-        if (!isFirst) {
-            cluster.sql(1, "DELETE FROM %s WHERE id = 3".formatted(table));
+    void aSmallInsertWritesBackNoRowThatAnEditHasChanged(String name, String edit, String left) throws SQLException {
+        for (boolean isAutocommit : List.of(false, true)) {
+            String table = name + "_" + isAutocommit;
+            String insert = "INSERT INTO %1$s SELECT id, a + 10 FROM %1$s WHERE id < 3".formatted(table);
+            createPair(table);
+            BEFORE_READ.set(() -> cluster.sql(1, edit.replace("$t", table)));
+
+            if (isAutocommit) {
+                // The driver's statement is held until its Sync.
+                try (Connection connection = begin();
+                        Statement statement = connection.createStatement()) {
+                    connection.setAutoCommit(true);
+                    statement.execute("SET statement_timeout = 120000");
+                    assertThat(statement.executeUpdate(insert)).isEqualTo(left.split(" ").length);
+                }
+            } else {
+                send(0, Map.of("sql", insert)).ok();
+            }
+
+            assertThat(BEFORE_READ.getAndSet(null)).isNull();
+            assertThat(rows("FROM %s WHERE id < 3".formatted(table))).containsExactly(left.split(" "));
         }
-        (isFirst ? BEFORE_READ : BEFORE_TURN).set(() -> cluster.sql(1, edit.replace("$t", table)));
-
-        cluster.sql(0, "INSERT INTO %1$s SELECT id, a + 10 FROM %1$s WHERE id < 3".formatted(table));
-
-        assertThat((isFirst ? BEFORE_READ : BEFORE_TURN).getAndSet(null)).isNull();
-        assertThat(rows("FROM %s WHERE id < 3".formatted(table))).containsExactly(left.split(" "));
     }
 
     @Test
-    void aSmallInsertOfNewKeysOrFromAnotherTableTakesNoTurn() {
+    void aSmallInsertTakesNoTurnBesideAnEditOfOtherKeys() {
         createPair("unqueued");
         createPair("unqueued_source");
-        cluster.sql(1, "DELETE FROM unqueued WHERE id = 3");
-        BEFORE_TURN.set(() -> {});
+        BEFORE_READ.set(() -> {
+            cluster.sql(1, "DELETE FROM unqueued WHERE id = 3");
+            BEFORE_TURN.set(() -> {});
+        });
 
+        cluster.sql(0, "INSERT INTO unqueued SELECT id, a + 10 FROM unqueued WHERE id < 3");
         cluster.sql(0, "INSERT INTO unqueued SELECT id + 10, a FROM unqueued");
-        cluster.sql(0, "INSERT INTO unqueued FROM unqueued_source");
+        cluster.sql(0, "INSERT INTO unqueued FROM unqueued_source WHERE id = 1");
 
         assertThat(BEFORE_TURN.getAndSet(null)).isNotNull();
-        assertThat(rows("FROM unqueued")).hasSize(5);
+        assertThat(rows("FROM unqueued")).containsExactly("[1,1]", "[11,11]", "[12,12]", "[2,12]");
+    }
+
+    @Test
+    void erasesOfOtherRowsDoNotStarveASmallInsert() {
+        createPair("thinned");
+        createPair("summary");
+        cluster.sql(0, "INSERT INTO thinned SELECT i, 0 FROM range(10, 20) r(i)");
+        AtomicInteger erased = new AtomicInteger();
+        BEFORE_READ.set(new Runnable() {
+            @Override
+            public void run() {
+                cluster.sql(1, "ERASE FROM thinned WHERE id = " + (10 + erased.getAndIncrement()));
+                BEFORE_READ.set(erased.get() < 10 ? this : null);
+            }
+        });
+
+        cluster.sql(0, "INSERT INTO summary SELECT 9, sum(a) FROM thinned WHERE id < 10");
+
+        assertThat(BEFORE_READ.getAndSet(null)).isNotNull();
+        assertThat(rows("FROM summary WHERE id = 9")).containsExactly("[9,6]");
+    }
+
+    /** In either order, the row with ID 1 should be gone, or have the UPDATE's 100 or 110. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            late_deleted | DELETE FROM $t WHERE id = 1
+            late_updated | UPDATE $t SET a = 100 WHERE id = 1
+            late_erased | ERASE FROM $t WHERE id = 1
+            """)
+    void expectedFailureASmallInsertUndoesAnEditThatHasReadAndNotCommitted(String table, String edit) {
+        createPair(table);
+
+        around(
+                        Stop.BEFORE_ITS_COMMIT,
+                        Map.of("sql", edit.replace("$t", table)),
+                        () -> cluster.sql(1, "INSERT INTO %1$s SELECT id, a + 10 FROM %1$s".formatted(table)))
+                .ok();
+
+        assertThat(rows("FROM %s WHERE id = 1".formatted(table))).containsExactly("[1,11]");
+    }
+
+    /** COMMIT should fail with 40001, as it does while the source is there. */
+    @Test
+    void expectedFailureATransactionWritesAnErasedRowOfAPurgedTable() throws SQLException {
+        createPair("kept_copy");
+        createPair("purged_source");
+        try (Connection connection = begin();
+                Statement statement = connection.createStatement()) {
+            statement.execute("INSERT INTO kept_copy SELECT id + 10, a FROM purged_source");
+            cluster.sql(1, "ERASE FROM purged_source WHERE id = 1");
+            cluster.sql(1, "DROP TABLE purged_source PURGE");
+            connection.commit();
+        }
+        assertThat(rows("FROM kept_copy WHERE id = 11")).containsExactly("[11,1]");
     }
 
     @ParameterizedTest

@@ -237,10 +237,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
             if (!(parse(request.sql()) instanceof ParsedCommand.Insert insert)) {
                 throw SqlErrors.invalid("Expected an INSERT");
             }
-            Inserts.Rows rows = inserts.evaluate(insert, query);
+            SmallInserts.Reading reading = smallInserts.evaluate(insert, query);
+            Inserts.Rows rows = reading.rows();
             query.addRows(rows.batch().rowCount());
             query.end(null);
-            return new Insertion(rows.table(), rows.batch(), rows.cut(), SmallInserts.copiedBy(rows, query));
+            return new Insertion(rows.table(), rows.batch(), rows.cut(), reading.copied());
         });
     }
 

@@ -2,7 +2,6 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
@@ -283,28 +282,13 @@ final class Inserts {
     }
 
     WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
-        return withOutcome(() -> {
-            CompletableFuture<WriteAck> written = query.once(
-                    WriteAck.class, () -> send(table, batch, query.request().level(), query));
+        try {
+            CompletableFuture<WriteAck> written = query.once(WriteAck.class, () -> {
+                query.beforeSendingChange();
+                return writer.write(table, batch, query.request().level(), query.deadline());
+            });
             query.pauseFor(written);
             return query.await(written);
-        });
-    }
-
-    /** For a statement that holds a turn. */
-    WriteAck writeWithoutPause(TableDefinition table, ColumnBatch batch, Level level, RunningQuery query) {
-        return withOutcome(() -> query.await(send(table, batch, level, query)));
-    }
-
-    private CompletableFuture<WriteAck> send(
-            TableDefinition table, ColumnBatch batch, Level level, RunningQuery query) {
-        query.beforeSendingChange();
-        return writer.write(table, batch, level, query.deadline());
-    }
-
-    private static WriteAck withOutcome(Supplier<WriteAck> write) {
-        try {
-            return write.get();
         } catch (TidewaterException e) {
             throw e.problem().outcome() == null
                     ? new TidewaterException(

@@ -3,7 +3,6 @@ package io.tidewater.sql.run;
 import io.tidewater.columns.filter.PositionSet;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchCheck;
@@ -19,14 +18,15 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.statement.ParsedCommand;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the INSERTs that are one batch. One that has read tables must not bring back what an edit has taken since: the rows of an ERASE,
- * or a row of its own table that it writes again. For the latter it takes a turn among the table's edits, though it is none. Calls block.
+ * Runs the INSERTs that are one batch. One that has read tables looks for edits and ERASEs that have committed since. It waits for none
+ * that is still under way, as no batch does, and so it can still write back a row that such a one takes. Calls block.
  */
 final class SmallInserts {
+    /** Rows, and what they rest on. */
+    record Reading(Inserts.Rows rows, Copied copied) {}
+
     private final Cluster cluster;
     private final Inserts inserts;
     private final Edits edits;
@@ -43,142 +43,111 @@ final class SmallInserts {
 
     /** The head has no acknowledgment if there were no rows to write. */
     QueryPage.Head run(ParsedCommand.Insert insert, RunningQuery query) {
-        Inserts.Rows rows = query.once(Inserts.Rows.class, () -> inserts.evaluate(insert, query));
-        if (rows.batch().rowCount() == 0) {
-            return headOf(rows, null, query);
-        }
-        Write first = query.once(Write.class, () -> writeOf(rows, query));
-        if (query.once(SmallInserts.class, () -> !first.needsTurn && first.isCurrent())) {
-            return headOf(rows, inserts.write(rows.table(), rows.batch(), query), query);
-        }
-        query.endReading();
-        return first.inTurn(() -> {
-            Optional<QueryPage.Head> done = first.sendIfCurrent(query).map(ack -> headOf(rows, ack, query));
-            while (done.isEmpty()) {
-                done = deletes.asRerunOf(query, part -> runAgain(insert, part, query));
+        Inserts.Rows rows = evaluate(insert, query).rows();
+        int count = rows.batch().rowCount();
+        WriteAck ack = count == 0 ? null : inserts.write(rows.table(), rows.batch(), query);
+        query.addRows(count);
+        return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
+    }
+
+    /** It reads at most twice, so no stream of edits can starve it. */
+    Reading evaluate(ParsedCommand.Insert insert, RunningQuery query) {
+        return query.once(Reading.class, () -> {
+            Reading first = readingOf(query.once(Inserts.Rows.class, () -> inserts.evaluate(insert, query)), query);
+            Inserts.Rows rows = first.rows();
+            QueryRequest request = query.request();
+            if (rows.batch().rowCount() == 0 || !request.at().isEmpty() || request.follow() != null) {
+                return first;
             }
-            return done.get();
+            if (!request.staleOk() && hasEditChanged(rows.table(), rows.batch(), first.copied(), query)) {
+                query.endReading();
+                return edits.betweenEdits(definitionOf(rows.table()), query, () -> readAgain(insert, query));
+            }
+            // Nothing tells which rows an ERASE took. Most take none of these, so that must not cost the statement its time.
+            if (hasErasure(first.copied())
+                    && query.deadline().remainingMillis() > 2 * query.elapsedMicros() / 1_000) {
+                query.endReading();
+                return readAgain(insert, query);
+            }
+            return first;
         });
     }
 
-    private Optional<QueryPage.Head> runAgain(ParsedCommand.Insert insert, RunningQuery part, RunningQuery whole) {
-        Inserts.Rows rows = inserts.read(insert, part);
-        whole.addTables(part.tables());
-        if (rows.rest() != null) {
-            throw notWritten(Edits.overtaken());
-        }
-        return rows.batch().rowCount() == 0
-                ? Optional.of(headOf(rows, null, whole))
-                : writeOf(rows, part).sendIfCurrent(whole).map(ack -> headOf(rows, ack, whole));
+    private Reading readAgain(ParsedCommand.Insert insert, RunningQuery whole) {
+        return Proposals.withoutEffect(
+                () -> deletes.asRerunOf(whole, part -> {
+                    Inserts.Rows rows = inserts.read(insert, part);
+                    whole.addTables(part.tables());
+                    if (rows.rest() != null) {
+                        throw Edits.overtaken();
+                    }
+                    return readingOf(rows, part);
+                }),
+                whole);
     }
 
     /** For a transaction, which cannot read again. Empty if nothing was written. */
     Optional<WriteAck> commit(TableDefinition table, ColumnBatch batch, Copied copied, RunningQuery query) {
         query.addTables(copied.sources());
-        Write write = new Write(table, batch, copied, query);
-        return write.inTurn(() -> write.sendIfCurrent(query));
+        return hasEditChanged(table, batch, copied, query) || hasErasure(copied)
+                ? Optional.empty()
+                : Optional.of(inserts.write(table, batch, query));
     }
 
     private static TidewaterException notWritten(TidewaterException failure) {
         return new TidewaterException(failure.problem().withOutcome(Outcome.NOT_WRITTEN), failure);
     }
 
-    private static QueryPage.Head headOf(Inserts.Rows rows, @Nullable WriteAck ack, RunningQuery query) {
-        query.addRows(rows.batch().rowCount());
-        return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
-    }
-
-    /** What the rows rest on, given the query that has read them. */
-    static Copied copiedBy(Inserts.Rows rows, RunningQuery reader) {
+    private static Reading readingOf(Inserts.Rows rows, RunningQuery reader) {
         long target = rows.table().id();
         Cut own = rows.cut().cuts().stream()
                 .filter(cut -> cut.tableId() == target)
                 .findAny()
                 .orElse(null);
-        return new Copied(
-                reader.tables().stream()
-                        .filter(table -> own != null || table.id() != target)
-                        .toList(),
-                rows.table().primaryKey() == null ? null : own);
+        List<TableDefinition> sources = reader.tables().stream()
+                .filter(table -> own != null || table.id() != target)
+                .toList();
+        return new Reading(rows, new Copied(sources, rows.table().primaryKey() == null ? null : own));
     }
 
-    private Write writeOf(Inserts.Rows rows, RunningQuery reader) {
-        Copied copied = copiedBy(rows, reader);
-        QueryRequest request = reader.request();
-        boolean readsLatest = request.at().isEmpty() && request.follow() == null && !request.staleOk();
-        return new Write(rows.table(), rows.batch(), readsLatest ? copied : copied.onPurpose(), reader);
+    private boolean hasErasure(Copied copied) {
+        return edits.judge().findErasure(copied.sources()).isPresent();
     }
 
-    /** One batch that is about to be written. */
-    private final class Write {
-        private final TableDefinition table;
-        private final ColumnBatch batch;
-        private final List<TableDefinition> sources;
-        private final RunningQuery query;
-
-        /** The cut at which it has read its own table. Null unless an edit of that can matter. */
-        private final @Nullable Cut then;
-
-        private final boolean needsTurn;
-
-        Write(TableDefinition table, ColumnBatch batch, Copied copied, RunningQuery query) {
-            this.table = table;
-            this.batch = batch;
-            this.sources = copied.sources();
-            this.query = query;
-            Cut own = copied.own();
-            // No edit commits in an outage, and batches go on.
-            boolean isInOutage = own != null && deletes.readers().catalog().isStoreDown();
-            boolean mayReplaceRows = own != null
-                    && definition().isEdited()
-                    && (isInOutage || rivalsAt(own).filter(PositionSet::isEmpty).isEmpty());
-            then = mayReplaceRows ? own : null;
-            needsTurn = mayReplaceRows && !isInOutage;
+    /** Whether the table has had an edit since the read, and a row that the batch replaces has gone. */
+    private boolean hasEditChanged(TableDefinition table, ColumnBatch batch, Copied copied, RunningQuery query) {
+        Cut read = copied.own();
+        if (read == null || !definitionOf(table).isEdited()) {
+            return false;
         }
+        Cut latest = Proposals.withoutEffect(() -> edits.freshCut(table.id(), query), query);
+        return latest.edits() != read.edits()
+                && rivalsAt(read, table, batch, query)
+                        .filter(replaced -> replaced.isEmpty()
+                                || rivalsAt(latest, table, batch, query)
+                                        .filter(live -> live.containsAll(replaced))
+                                        .isPresent())
+                        .isEmpty();
+    }
 
-        private TableDefinition definition() {
-            return cluster.state()
-                    .findLiveTable(table.id())
-                    .map(TablePlacement::definition)
-                    .orElse(table);
-        }
-
-        /** The live rows that have the batch's keys. Empty if the cut can no longer be read. */
-        private Optional<PositionSet> rivalsAt(Cut cut) {
-            try {
-                BatchCheck.verify(batch, table.schemas());
-                return Optional.of(NewRows.inBatches(definition(), List.of(batch), deletes.readers(), engine, query)
-                        .rivalsAt(cut));
-            } catch (TidewaterException e) {
-                if (e.code() != ErrorCode.CUT_EXPIRED) {
-                    throw notWritten(e);
-                }
-                return Optional.empty();
+    /** The live rows that have the batch's keys. Empty if the cut can no longer be read. */
+    private Optional<PositionSet> rivalsAt(Cut cut, TableDefinition table, ColumnBatch batch, RunningQuery query) {
+        try {
+            BatchCheck.verify(batch, table.schemas());
+            return Optional.of(NewRows.inBatches(definitionOf(table), List.of(batch), deletes.readers(), engine, query)
+                    .rivalsAt(cut));
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.CUT_EXPIRED) {
+                throw notWritten(e);
             }
+            return Optional.empty();
         }
+    }
 
-        <T> T inTurn(Supplier<T> work) {
-            return needsTurn ? edits.betweenEdits(definition(), query, work) : work.get();
-        }
-
-        boolean isCurrent() {
-            return (then == null || replacesSameRowsAs(then))
-                    && edits.judge().findErasure(sources).isEmpty();
-        }
-
-        private boolean replacesSameRowsAs(Cut read) {
-            Cut latest = Proposals.withoutEffect(() -> edits.freshCut(table.id(), query), query);
-            return latest.edits() == read.edits()
-                    || rivalsAt(read)
-                            .flatMap(replaced -> rivalsAt(latest).filter(live -> live.containsAll(replaced)))
-                            .isPresent();
-        }
-
-        /** The next edit must read the rows, and so they are replicated before the turn ends. */
-        Optional<WriteAck> sendIfCurrent(RunningQuery whole) {
-            Level asked = whole.request().level();
-            Level level = needsTurn && asked == Level.ACCEPTED ? Level.REPLICATED : asked;
-            return isCurrent() ? Optional.of(inserts.writeWithoutPause(table, batch, level, whole)) : Optional.empty();
-        }
+    private TableDefinition definitionOf(TableDefinition table) {
+        return cluster.state()
+                .findLiveTable(table.id())
+                .map(TablePlacement::definition)
+                .orElse(table);
     }
 }

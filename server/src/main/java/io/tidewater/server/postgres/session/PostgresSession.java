@@ -335,10 +335,11 @@ public final class PostgresSession implements AutoCloseable {
         return implicit;
     }
 
-    /** The last rows that it holds rest on that. */
+    /** The last rows that it holds rest on that. Outside a block, their statement has looked for changes itself. */
     void noteCopies(SqlService.Copied copied, int count) {
-        (block == null ? implicit.held() : block.held())
-                .ifPresent(held -> held.as(HeldRows.class).noteCopies(copied, count));
+        if (block != null) {
+            block.held().ifPresent(held -> held.as(HeldRows.class).noteCopies(copied, count));
+        }
     }
 
     boolean holdsRows() {
