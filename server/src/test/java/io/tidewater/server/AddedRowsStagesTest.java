@@ -4,6 +4,7 @@ import static io.tidewater.server.InProcessCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.Position;
 import io.tidewater.core.Token;
 import io.tidewater.spi.lake.Catalog;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,24 +103,56 @@ class AddedRowsStagesTest {
         eventually(() -> watermark("imported", "index:late").hasNonNull("token"));
     }
 
-    @Test
-    void resolvedIsWaitedForThoughNoLogHasARow() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void resolvedIsWaitedForThoughNoLogHasARow(int earlierEdits) {
+        String table = "keyed_" + earlierEdits;
         cluster.createTable(
-                0, "keyed (id BIGINT, note TEXT, v BIGINT, PRIMARY KEY (id)) WITH (partitions = 2, version = 'v')");
-        // A resolver that is held before it has loaded has no figure at all.
-        await(change("INSERT INTO keyed VALUES (1, 'a', 1)", 0), "resolved", 120_000)
-                .ok();
+                0, table + " (id BIGINT, note TEXT, v BIGINT, PRIMARY KEY (id)) WITH (partitions = 2, version = 'v')");
+        if (earlierEdits > 0) {
+            await(change("INSERT INTO " + table + " VALUES (1, 'a', 1)", 0), "resolved", 120_000)
+                    .ok();
+        }
+        List<Integer> epochs = awaitResolvedStarts(table);
         hold("Resolver");
 
-        String token = change("INSERT INTO keyed VALUES (1, 'b', 2)", 1);
+        String token = change("INSERT INTO " + table + " VALUES (1, 'b', 2)", earlierEdits);
 
         await(token, "resolved", 300).error(504, "TIMEOUT");
         assertThat(waiting(token, "resolved")).hasToString("[2]");
-        eventually(() ->
-                watermark("keyed", "resolved").findValuesAsText("partition").contains("2"));
+        eventually(() -> {
+            // A log is behind too only if its leader has changed, since the held resolver lacks the new start record.
+            List<Integer> now = epochsOf(watermark(table, "replicated"));
+            List<String> expected = IntStream.rangeClosed(0, 2)
+                    .filter(partition -> partition == 2 || now.get(partition) > epochs.get(partition))
+                    .mapToObj(Integer::toString)
+                    .toList();
+            return watermark(table, "resolved").findValuesAsText("partition").stream()
+                    .sorted()
+                    .toList()
+                    .equals(expected);
+        });
         release();
         await(token, "resolved", 120_000).ok();
         assertThat(waiting(token, "resolved")).isEmpty();
+    }
+
+    /** Gives the logs' epochs. A new table's stage has a token before it has passed their start records, so that tells nothing. */
+    private static List<Integer> awaitResolvedStarts(String table) {
+        AtomicReference<List<Integer>> epochs = new AtomicReference<>(List.of());
+        eventually(() -> {
+            epochs.set(epochsOf(watermark(table, "resolved")));
+            return !epochs.get().contains(0) && epochs.get().equals(epochsOf(watermark(table, "replicated")));
+        });
+        return epochs.get();
+    }
+
+    /** By log, and 0 where the stage has no figure. */
+    private static List<Integer> epochsOf(JsonNode watermark) {
+        return IntStream.range(0, 2)
+                .mapToObj(partition -> Position.epoch(
+                        Math.max(0, watermark.at("/positions/" + partition).asLong())))
+                .toList();
     }
 
     private static void hold(String className) {

@@ -63,9 +63,9 @@ final class SmallInserts {
                 query.endReading();
                 return edits.betweenEdits(definitionOf(rows.table()), query, () -> readAgain(insert, query));
             }
-            // Nothing tells which rows an ERASE took. Most take none of these, so that must not cost the statement its time.
-            if (hasErasure(first.copied())
-                    && query.deadline().remainingMillis() > 2 * query.elapsedMicros() / 1_000) {
+            // Nothing tells which rows an ERASE took. Most take none of these, so that must not cost the statement its
+            // time.
+            if (hasErasure(first.copied()) && query.deadline().remainingMillis() > 2 * query.elapsedMicros() / 1_000) {
                 query.endReading();
                 return readAgain(insert, query);
             }
