@@ -14,8 +14,11 @@ Four such clusters ran side by side. Every row is a single run, and no answer wa
 | The same, with a node killed after 15 s | 0.5 kB | 88% | **829** | 28 s | 15 s, but 14 failed later |
 | Refusals from 1.2 s, and searches and the flood wait for gaps | 4 kB | 170% | 0 | 7.6 s | 5 s |
 | The same, with a node killed | 0.5, 4 and 50 kB | 86, 85 and 87% | 112, 122 and 47, with hints | 29 s | 10, 5 and 5 s |
+| Hot gaps first, and the wait judged by CPU | 4 and 50 kB | 147 and 132% | 0 and **98** | 17 s | 5 s |
+| The same, with a node killed | 0.5 and 4 kB | **78** and 81% | **244** and 53 | 27 s | 5 s |
+| A search also waits for nine tenths of its batch's time | 0.5, 4, 50 and 50 kB | 134, 129, 135 and 136% | 4, 2, 2 and 0 | 12 s | 5 s |
 
-The failures leave out the 16 to 29 searches that were open on the killed node. Refusals and the wait for steps were not measured apart.
+The failures leave out the 16 to 36 searches that were open on the killed node. Refusals and the wait for steps were not measured apart. Other changes of the same day came in between the builds, and the last was not run with a kill.
 
 ## What counts
 
@@ -36,6 +39,9 @@ The runs above had 25 ms of the clock. At the peak that raised the median search
 - **Refusals cannot help a stage whose steps are slow whatever their rows.** With 100 ms for each, it falls behind on a trickle. So overdue steps are now joined while they are small. This was reasoned from a run on three cold nodes that shared a core, and not measured again.
 
 ## What stands in the way
+
+**A few searches still fail without a kill.** They ran by themselves, kept a short query's place while they waited for the index, and were ended for that. Why they had left their batches was not traced; a handoff would do it.
+A search should give up its place while it waits, as a lookup does for the store. That was not built.
 
 After a kill, the survivors index again what the dead leader had not saved. That was about 25 s of the flood, since only durable rows are saved and seals come every 15 s.
 It took two cores 20 s, while they also parsed and refused 57 MB a second. Searches wait for it, and those that cannot start within half their timeout are refused.
