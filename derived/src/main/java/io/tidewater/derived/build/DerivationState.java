@@ -144,12 +144,17 @@ public final class DerivationState {
 
     /** Answers {@link Handoff#ASK}. */
     public synchronized List<Handoff> giveHandoff(Map<Integer, Integer> epochs, String asker) {
-        epochs.forEach((partition, epoch) -> {
-            if (epoch > led.epoch(partition)) {
-                led.follow(partition, epoch, asker);
+        boolean isNews = false;
+        for (Map.Entry<Integer, Integer> known : epochs.entrySet()) {
+            if (known.getValue() > led.epoch(known.getKey())) {
+                led.follow(known.getKey(), known.getValue(), asker);
+                isNews = true;
             }
-        });
-        changed(List.of());
+        }
+        // Most questions are repeated ones, and this runs on a thread of the network's.
+        if (isNews) {
+            changed(List.of());
+        }
         return Handoff.narrow(handoffs, ranges -> ranges.onlyPartitions(epochs::containsKey));
     }
 
