@@ -55,6 +55,8 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [slow-nodes](slow-nodes.md) | A node that its peers find slow loses its duties |
 | [one-rule-for-reads](one-rule-for-reads.md) | One queue that refuses reads on every path |
 | [reads-that-bend](reads-that-bend.md) | Five loops that turned late reads into more work |
+| [shared-passes](shared-passes.md) | Why a surge stopped the mirrors, and how leaders now read once for all who pull |
+| [stages-slow-writes](stages-slow-writes.md) | How far a view or index may fall behind before writes wait for it |
 | [giving-up](giving-up.md) | Why little was written in a flood once producers gave up, and seven variants |
 | [three-scenes-of-trouble](three-scenes-of-trouble.md) | A half-failed node, a planned restart and a slow store: results, causes and attempts |
 
@@ -191,10 +193,13 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [hubs-that-pull](hubs-that-pull.md) | Hubs pull once for all mirrors |
 | [roles-by-load](roles-by-load.md) | Each role has as many nodes as its load needs |
 | [spare-nodes](spare-nodes.md) | What a node with no role cost, and how it became idle |
-| [priority-inversion](priority-inversion.md) | Why real-time threads freeze small machines, a wrong guess, and what is left to try |
+| [priority-inversion](priority-inversion.md) | Why real-time and idle threads freeze small machines, and what replaced them |
 | [hub-budgets](hub-budgets.md) | Why hedges fed themselves, and the budgets that stop most of that |
 | [prompt-leaders](prompt-leaders.md) | Thread priorities on a full leader, and when a hub asks followers |
 | [steady-ring](steady-ring.md) | Why a large ring keeps still, and where the time goes on 126 machines |
+| [a-budget-for-moves](a-budget-for-moves.md) | Why growth fed an overload, and the one budget that moves now share |
+| [cheap-moves](cheap-moves.md) | A move that reads do not wait for |
+| [robbed-hubs](robbed-hubs.md) | Ways to keep a paused hub or leader from holding up a round |
 | [twelve-nodes](twelve-nodes.md) | Why twelve calm nodes keep their logs on six |
 | [trial-of-a-spare](trial-of-a-spare.md) | A spare leads a sample before its share |
 | [a-leader-that-falls-behind](a-leader-that-falls-behind.md) | Why 1,000 nodes made no table |
@@ -262,6 +267,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [runs-history-and-edits](runs-history-and-edits.md) | The aims for history and edits at 0.6.0, and at 2 PB |
 | [runs-release-0.6](runs-release-0.6.md) | 0.6.0 against 0.5.0, the first complete version and the peers |
 | [runs-release-clusters](runs-release-clusters.md) | 0.6.0 on 300 and 1,000 machines |
+| [runs-surge-clusters](runs-surge-clusters.md) | The mended cluster under surges, on 15 to 300 nodes, and where its time goes |
 | [runs-release-record](runs-release-record.md) | The promises of 0.6.0, and an independent record under faults |
 | [runs-release-upgrade](runs-release-upgrade.md) | From 0.5.0 to 0.6.0 and back, and the data of six releases |
 | [runs-release-cases](runs-release-cases.md) | Outside scripts of earlier bugs, run on 0.6.0 |

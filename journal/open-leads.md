@@ -37,9 +37,9 @@ Testers and developers (all models) saw these once, or only read them, while 0.4
 | PostgreSQL | asyncpg's floats are refused in `unnest($1::numeric[])`, and as a `numeric` in a set operation | Seen |
 | Log | No simulation reaches a block whose record is of an epoch that its own leader has fenced (`Upstream.follow`) | Planted bugs |
 | Reads | Scans and pieces still have page messages of their own. A flood can delay one node's answers to probes, so that it is found slow | Reading; seen once |
-| Hubs | If all mirrors miss at once, and reading for each alone takes over a core, they cannot catch up. A leader could read once for all parts of a call. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Simulated; reading |
+| Hubs | With buffers that hold less than the mirrors' lag, [the simulation](shared-passes.md) still collapses. Lookups whose mirror did not fit have no budget for the cluster. A new leader that lacks a mirror's next rows ends it, though a follower may have them | Simulated; reading |
 | Roles | Partitions move by count, so in an outage the nodes with the heaviest fill first. The ring does not grow for the speed of disks or the network. The Java client routes only whole-number keys that are parameters | Seen; reading |
-| 300 nodes | [Real-time threads freeze a two-core node](priority-inversion.md). They now leave a core free, which only many machines can confirm. Searches take seconds after leaders move. Nodes whose hosts take their CPU keep moving leaderships. Second copies move 100 MB a second | Seen |
+| 300 nodes | Searches and reads of views leave their batches while any handoff exists. Second copies move 100 MB a second. Followers stop vouching once they hear of the next epoch, so a move away from a late leader waits for it | Seen; reading |
 | Reads | On saturated cores lookups are [slower than 0.4.0's](reads-on-saturated-cores.md), for an unknown reason | Four pairs of runs |
 | Log | On 12 nodes the burst's rounds are an eighth as long as on three, and cost 3.7 cores more. At middling rates, ack p99 is [worse than 0.4.0's](row-path-roofline.md#costs-elsewhere-against-040) | One run; three runs |
 | Tests | The log's simulation finds `failed-block-acknowledged` only at seed 2,017. Growth of roles by CPU has run only in simulation, and the benchmark's verdict on a growing durable lag has no test | Planted bugs; reading |
@@ -163,19 +163,20 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | PostgreSQL | `->>` takes 7 to 9 times as long as in DuckDB's dialect. A view's sum of floats is twice as slow for its checks | Seen |
 | History | `bench/history day 40` counts 12 GETs in all for one key's day, of which 3 are for data. The others were not identified. `ListedReads.lookedUp` forgets new entries once a few large ones fill it | Seen |
 | Tests | The division of a read's lookup of over 2M rows has none. No test has a slow node or an outage on the default ring of 7 to 11 nodes | Reading |
-| Clients | A producer could hold its new batches while its oldest is late. A flag in acknowledgments would allow [the variant](giving-up.md) that wrote over 110% of the peak | Reading |
+| Clients | A record that spans several sequences would let a backlog of tiny batches cost one write. In a flood of those on one core, `durable` lagged by 44 s, against 17 on 0.6.0. psycopg's `pipeline()` reported that it was busy, and not `40001`, when its commit failed | Reading; seen once each |
 | Warm-up | On busy cores, its private node logs Netty's "Failed to register an accepted channel" as it stops | Seen |
-| Cluster | The largest lead: the ring grows every 20 s while it is saturated, though [growth is what saturates it](runs-release-clusters.md#12m-rows-a-second). A node without a role takes 7% of a core. A leader froze as a zone returned. 1,000 nodes need a run with larger generators | Seen |
+| Cluster | Weight is rows, so a growth leaves dear small writes on the old nodes. Dividing shards again has no budget, and can make log nodes readers. Nothing counts epochs by cause. A node without a role takes 7% of a core. 1,000 nodes need a run with larger generators | Seen |
+| Cluster | On six one-core nodes without a warm-up, a zone's return held a read of a view for 9 s and a write for 4.5, against 2 and 0.3 before [cheap moves](cheap-moves.md). Six such nodes also stayed overloaded for minutes by 200 reads a second | One run each |
 
 ## From the fixes of feature level 8
 
 | Part | Lead | From |
 |---|---|---|
-| Edits | A small INSERT ... SELECT without a producer is a batch, and is not judged. So it can write a row again that a DELETE or an ERASE took while it ran | Reading |
+| Edits | [A small INSERT ... SELECT](bugs/small-insert-wrote-back-a-row.md) needs a fence between edits and leaders, or must be an edit. A pipeline without BEGIN is not checked between such a statement and its Sync | Reading |
 | Edits | Under a leader that still runs 0.6.0, a pending edit whose own record the log has forgotten is dropped, though its sequence is written | Reading |
 | Edits | A row that is streamed at the same version between a DELETE's last look and its commit is readable for a moment, and then hidden. An edit that copies a table's oldest rows, and takes longer than a step of retention, runs again until its timeout | Reading |
 | Edits | Each statement with a producer leaves a hidden producer for good. The steps of floating rows grow with edits times busy partitions. Neither was measured at scale. The status of a pending edit needs the store | Reading |
-| Rights | A view that fails by itself on a row that it leaves out tells a key on that view of the row. Names within such a view need no right, so one that is left free can come to mean another table | Reading |
+| Rights | Names within a view that a key may read need no right, so one that is left free can come to mean another table | Reading |
 | ERASE | A PUT that a node has given up, and that the store applies after the scrub, is not covered. A dropped table's conditions of level 5 may outlast `erased` | Reading |
 | Names | After a swap, a bare replay from sequence 0 is not refused if the old table is purged or has had over 32 of its batches. A producer that resumes by `next_sequence` starts at 0 in the copy | Reading |
 | Exports | Someone who empties a failed export's marked folder and uses it again can still get its late file. An import does not know Iceberg's folders or Spark's `_spark_metadata`. No file that Spark or Hive wrote in the old calendar was tried | Reading |
@@ -185,8 +186,8 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Backups | They lack `cluster/creations/`. So after a restore, a CREATE TABLE AS that is retried after a rename makes a second table | Reading |
 | Loading | Once a copy has met a file's name, a grown file is looked up by value, which misses rows that were changed. After a rename, a Python producer uses the column types that it last saw | Reading |
 | PostgreSQL | After a FETCH has failed in a conversion, a held cursor goes on without that batch | Reading |
-| Controller | `VoterGate` counts a voter as written off by a lagging log. A new term starts every probation again | Reading |
-| Threads | A JVM on four cores hung for good as a cluster started in it. All carriers of virtual threads were pinned in loading classes of the S3 client. Small nodes have fewer carriers still | Seen once |
+| Controller | `VoterGate` counts a voter as written off by a lagging log | Reading |
+| Threads | A test's JVM on four cores hung for good as a cluster started in it, with all carriers of virtual threads pinned in loading classes. Only the command runs `SpareCarriers`. A second one for tests was written in ignorance of it, and taken back | Seen once |
 | Memory | On 384 MiB, a plain count can get `UNAVAILABLE` while wide sorts are being refused. Folds halve only down to one piece, and sorts to two files. Two readers parse one footer outside any budget | Seen; reading |
 | History | With 1,261 of 2,000 days in the future, only 501 of the past ones were sorted after seven minutes | Seen once |
 | Store | A new committer's fence starts with 500 ms of patience, however slow the store is. Uploads take turns on a store that refuses slowly | Reading |
