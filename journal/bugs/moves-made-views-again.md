@@ -14,7 +14,8 @@
 
 The first four make a new leader repeat some rows. A piece cannot be divided, so its save drops whole pieces of the old leader, which leaves holes in all of that node's partitions.
 
-**Fix.** Every leader since the saved boundary is asked, on the lane for small questions, until it answers or has been silent for 10 s. A handoff runs out after a minute of the clock in which none of it was saved.
+**Fix.** Every leader since the saved boundary is asked until it answers or has been silent for 10 s. A handoff runs out after a minute of the clock in which none of it was saved.
+At first those questions also moved to the lane for small ones. That made its thread the busiest on a full node, and `FormatsTest` forbids a change of a released method's lane, so they moved back. The runs on many machines had them on that lane.
 Without the committer, the manifest comes from the holders. Gaps that are still hot are filled first, and one scan copies the rows of all small ones that are not.
 
 **Cost.** A former leader that is silent and not taken for down holds back its partitions' watermarks for 10 s, where it was 2. A node whose pieces wait for another's asks for the manifest every second.

@@ -20,7 +20,7 @@ public record Handoff(String holder, PositionRanges ranges) {
 
     /** Whoever answers makes no more pieces of those partitions in earlier epochs. */
     public static final Method<Inquiry, Answer> ASK = Method.of(
-                    602, "ask for loans", Method.Lane.CONTROL, Inquiry.class, Answer.class)
+                    602, "ask for loans", Method.Lane.BULK, Inquiry.class, Answer.class)
             .withDetours();
 
     /** The parts of these handoffs that are left after a change to their ranges. */

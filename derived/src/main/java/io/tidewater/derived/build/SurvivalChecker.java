@@ -32,7 +32,7 @@ public final class SurvivalChecker implements Task.Step {
 
     /** It fails with POSITION_LOST if any of the ranges has lost its last row. */
     public static final Method<Question, Answer> ASK = Method.of(
-                    603, "prove ranges", Method.Lane.CONTROL, Question.class, Answer.class)
+                    603, "prove ranges", Method.Lane.BULK, Question.class, Answer.class)
             .withDetours();
 
     private final long tableId;
