@@ -89,6 +89,7 @@ What they had bought was that a thread which wakes does not wait for another's s
 | **Both** | 1.2; 12.0; 4.4 |
 
 Those runs are noisy, and only say that slices are no worse. [The first trial of slices](#short-slices-on-real-machines) had cost 16 ms at p99 on 300 nodes, which is the price that we risk.
+On [126 and 300 nodes](runs-surge-clusters.md) no survivor was then taken for down as a zone returned. That is two returns, and the slices' own cost there is not known.
 
 ### Shares on a full node
 
