@@ -107,6 +107,16 @@ Five bugs that were planted for these changes are caught, each within 250 seeds,
 Three planted bugs were **not** caught in 1,500 to 2,000 seeds. They let followers vouch before the activation, a loan outlast the request for it, and a failover give its position before the start record is on a majority.
 That these rules are needed rests on reasoning. `PlannedMoveTest` has a scripted test for each, which fails without it.
 
+An independent tester (a model) found no violation in 156 rounds of faults around drains, but planted three bugs that every test passed:
+
+| Planted bug | What catches it now |
+|---|---|
+| A serving leader's readers get a lease that is 10 ms too long | The simulations. To allow for loans, their check had stopped asking for a proof of a position that other threads see. It asks again whenever the leader serves. The bug is in `sim/plant-bugs.py` |
+| A leader that is no former replica serves before its set is active | A scripted test in `PlannedMoveTest` |
+| Before the activation, the new replicas alone confirm a position | Likewise. A cut does not show it, since the leader then asks nobody. It takes a former replica that answers, but too late for a lease |
+
+The last two are not in `sim/plant-bugs.py`, which runs only seeded simulations. The same tester's reading found [an idle swap that did not ask for its activation](bugs/an-idle-swap-did-not-ask-for-its-activation.md).
+
 **Cost.** Two new messages, from feature level 8. Below it a planned move lends nothing, and only the successor's own session is spared.
 If a successor fails before it serves, the next one waits up to 0.6 s for the loan, where it could have started at once. Rows of a moved partition that nobody waits for become durable up to 1.5 s later.
 
@@ -114,5 +124,7 @@ If a successor fails before it serves, the next one waits up to 0.6 s for the lo
 
 - A change of leader needs one answer from the old leader, and that is often the robbed or full node. Its followers no longer vouch once they have the news. They could, for the epoch that they still follow.
 - A write to a moving partition waits for about four round trips and two fsyncs. The probe could carry the start record.
+- `LeaderWaits.awaitServed` takes a partition for served if it has a position, which a retiring leader or a loan also gives. The log then refuses the whole wait with `not_leader`, so that node's other partitions in it are asked again too.
+  No wait returns early by it, and it ends with the handover. This is from reading, and was left: the published positions do not say which partitions are served.
 - A seal that the old leader has in flight can still lose to the new leader's.
 - The partition that waited 157 s [on a slow store](bugs/nothing-became-durable-on-a-slow-store.md) was not traced, and that run was not repeated.

@@ -31,6 +31,11 @@ LOG_BUGS = {
     "lease-outlives-fence": ("LocalPartition", "leader.endSession();", ""),
     "watermark-without-lease": ("LeaderPositionProver", "leadership.leaseUntilMillis() > nowMillis &&", ""),
     "position-without-lease": ("HotReader", "|| !lease.holdsAt(nowMillis)", ""),
+    "readers-lease-is-too-long": (
+        "Leadership",
+        "givesPosition() ? leaseUntilMillis() :",
+        "givesPosition() ? Math.max(leaseUntilMillis(), leaseUntilMillis() + 10) :",
+    ),
     "vouch-for-one-copy": ("FollowerVouching", "theirs >= claim.target", "true"),
     "duplicate-acknowledged-early": ("Sequencer", "replica.numberHolding(position) : replica", "0 : replica"),
     "status-does-not-fence": ("Sequencer", "&& request.generation() >= producer.generation()", ""),

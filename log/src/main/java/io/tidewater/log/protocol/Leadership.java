@@ -308,8 +308,11 @@ final class Leadership {
         if (syncedHere >= startRecord && phase != Phase.STOPPED) {
             partition.caughtUp();
         }
+        // Decided once: an idle leader that serves is not advanced again, so it must have asked for its activation by
+        // then.
+        boolean isUnopposed = (!isActive || phase == Phase.STARTING) && isUnopposed();
         if (!isActive && phase != Phase.STOPPED) {
-            followActivation(syncedHere);
+            followActivation(syncedHere, isUnopposed);
         }
         long syncedByQuorum = byQuorum(syncedHere, PartitionStream::synced);
         if (phase != Phase.STOPPED
@@ -317,7 +320,8 @@ final class Leadership {
                 && durable.raise(byQuorum(durable.voteHere(), PartitionStream::noted))) {
             leaders.progressed(partition.table);
         }
-        if (phase == Phase.STOPPED || (phase == Phase.STARTING && (syncedByQuorum < startRecord || !mayServe()))) {
+        if (phase == Phase.STOPPED
+                || (phase == Phase.STARTING && (syncedByQuorum < startRecord || !mayServe(isUnopposed)))) {
             publishLease();
             return;
         }
@@ -507,8 +511,8 @@ final class Leadership {
     }
 
     /** A later recovery from the former replicas would not ask a leader that is none of them. */
-    private boolean mayServe() {
-        return isUnopposed() && (isActive || formerReplicas.contains(context.nodeId()));
+    private boolean mayServe(boolean isUnopposed) {
+        return isUnopposed && (isActive || formerReplicas.contains(context.nodeId()));
     }
 
     private boolean isUnopposed() {
@@ -516,14 +520,14 @@ final class Leadership {
     }
 
     /** Asks the controller to activate a changed replica set once the start record is on a quorum of it, and hears when it has. */
-    private void followActivation(long syncedHere) {
+    private void followActivation(long syncedHere, boolean isUnopposed) {
         Assignment assignment = partition.assignment();
         if (assignment.epoch() == epoch && assignment.isActive()) {
             isActive = true;
             streams.forEach(PartitionStream::wake);
             publishLease();
         } else if (!activationReported
-                && isUnopposed()
+                && isUnopposed
                 && byOwnQuorum(syncedHere, PartitionStream::synced) >= startRecord) {
             activationReported = true;
             publishLease();

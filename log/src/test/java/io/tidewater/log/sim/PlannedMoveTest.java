@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Level;
 import io.tidewater.core.Position;
+import io.tidewater.log.protocol.LogNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 0 leads partitions 0 and 4, on nodes 0 to 2. Times are simulated, and {@link SimReader} checks every answer. */
@@ -87,6 +90,59 @@ class PlannedMoveTest {
         scene.controller.setQuorum(true);
         scene.scheduler.runFor(300);
         assertThat(vouchedPosition()).isEqualTo(Position.of(2, 0));
+    }
+
+    /** A recovery from the former replicas would not ask node 3 for the rows that it had accepted. */
+    @Test
+    void aLeaderThatIsNoFormerReplicaServesOnlyOnceItsSetIsActive() {
+        scene.controller.reassign(0, "n3", List.of("n3", "n1", "n2"));
+        scene.scheduler.runFor(2);
+        scene.controller.setQuorum(false);
+        assertThat(scene.scheduler.runUntil(() -> scene.isServed(0), 1_000)).isFalse();
+
+        scene.controller.setQuorum(true);
+        scene.until(() -> scene.isServed(0));
+    }
+
+    /** Node 3 answers first, but nodes 1 and 2 could have started another epoch without it. */
+    @Test
+    void untilItsActivationTheNewReplicasAloneConfirmNoPosition() {
+        scene.controller.reassign(0, "n0", SWAPPED);
+        scene.scheduler.runFor(2);
+        scene.controller.setQuorum(false);
+        scene.until(() -> scene.isServed(0));
+        int lagMillis = 700;
+        scene.world.network.delayLine(scene.node(0), scene.node(1), lagMillis);
+        scene.scheduler.runFor(2_000);
+        assertThat(positionAt(scene.node(0))).as("without a lease").isNegative();
+
+        List<long[]> answers = new ArrayList<>();
+        reader.askLeader(scene.node(0), answers::add);
+
+        assertThat(scene.until(() -> !answers.isEmpty())).isGreaterThanOrEqualTo(lagMillis);
+        assertThat(answers.getFirst()[0]).isEqualTo(Position.of(2, 0));
+    }
+
+    /** The old leader's lease runs out between any two of a tick's readings of the clock. */
+    @ParameterizedTest
+    @MethodSource("readings")
+    void anIdleSwapThatServesHasAskedForItsActivation(int readings) {
+        scene.controller.failsOver = false;
+        scene.node(0).kill();
+        scene.controller.reassign(0, "n1", List.of("n1", "n2", "n3"));
+        scene.scheduler.runFor(200);
+        assertThat(scene.isServed(0)).isFalse();
+
+        scene.node(1).jumpClock(readings, 450);
+        scene.node(1).step(LogNode::tick);
+        scene.until(() -> scene.isServed(0));
+        scene.scheduler.runFor(3);
+
+        assertThat(scene.controller.assignment(0).isActive()).isTrue();
+    }
+
+    static IntStream readings() {
+        return IntStream.range(0, 16);
     }
 
     @Test

@@ -8,11 +8,13 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Problem;
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchIdentity;
 import io.tidewater.core.batch.BatchPacker;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.log.Batches;
+import io.tidewater.log.protocol.PendingCall;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.LedPartition;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -146,11 +149,23 @@ public final class Promises {
                     position < 0 || position == shown,
                     () -> "%s shows other threads %s, but %s is replicated"
                             .formatted(node.id(), Position.describe(position), Position.describe(shown)));
+            int number = partition;
+            Invariant.WATERMARKS_NEVER_GO_BACK.require(
+                    position < 0 || proved.stream().anyMatch(led -> led.partition() == number) || !serves(node, number),
+                    () -> "%s serves partition %s and shows other threads %s, which it cannot prove"
+                            .formatted(node.id(), number, Position.describe(position)));
         }
         long backlog = node.log().load().backlogBytes();
         Invariant.OVERLOAD_IS_REFUSED.require(
                 backlog <= MAX_BUDGETS * world.limits.backlogBytes(),
                 () -> node.id() + " has a backlog of " + backlog + " bytes");
+    }
+
+    /** Only a serving leader takes a wait, and it answers this one at once, with or without a lease. */
+    private static boolean serves(SimNode node, int partition) {
+        PendingCall<Void> call = new PendingCall<>(new CompletableFuture<>(), node.clockMillis());
+        node.log().await(new Token.Mark(TABLE, partition, Position.NONE), Level.ACCEPTED, call);
+        return !call.answer().isCompletedExceptionally();
     }
 
     /** The rows must be exactly the history's in the ranges that they claim to cover. They may extend it. */

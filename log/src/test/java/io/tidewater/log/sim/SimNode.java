@@ -99,6 +99,12 @@ public final class SimNode {
         }
     }
 
+    /** Time passes in the middle of a step, once the clock has been read this often. */
+    void jumpClock(int afterReadings, long millis) {
+        run.readingsBeforeJump = afterReadings;
+        run.jumpMillis = millis;
+    }
+
     /** Runs on the log's thread: later if the node is paused, and never if it is down. */
     public void step(Consumer<LogNode> event) {
         Run current = run;
@@ -117,6 +123,8 @@ public final class SimNode {
         boolean paused;
         boolean turnOpen;
         boolean caughtUp;
+        long readingsBeforeJump;
+        long jumpMillis;
 
         void step(Runnable event) {
             perform(event);
@@ -173,7 +181,7 @@ public final class SimNode {
 
         @Override
         public long nowMillis() {
-            return (long) ((scheduler.now() - bornMillis) * clockRate);
+            return (long) ((scheduler.now() - bornMillis) * clockRate) + (--readingsBeforeJump < 0 ? jumpMillis : 0);
         }
 
         @Override
