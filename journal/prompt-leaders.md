@@ -28,7 +28,7 @@ In every way, the log's thread is real-time.
 
 Each cell has seven or eight intervals. The last two rows cannot be told apart, so the simpler was built. Writes took 8.4 to 8.8 ms in all of them.
 
-The script gave -19 whatever a thread used. The node gives it to the lightest of those threads, up to 40% of its cores together, since [a busy one has starved sealing before](fair-cpu.md). That limit was reasoned, and not timed.
+The script gave -19 whatever a thread used. The node gives it to the lightest of those threads, up to 40% of its cores together, since [a busy one has starved sealing before](fair-cpu.md). That limit was reasoned, and not timed. [It is now 20%](priority-inversion.md#shares-on-a-full-node).
 
 ## Followers
 

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * See journal/stages-slow-writes.md.
  */
 final class StepPace {
-    /** Heavy writers are refused from this much work on, which is 0.8 of the budget, and all from {@link #FULL_NANOS}. */
+    /** Heavy writers are refused from this much work on, which is 0.8 of the budget, and all but the lightest long before {@link #FULL_NANOS}. */
     private static final long SHARED_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
     private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(4);

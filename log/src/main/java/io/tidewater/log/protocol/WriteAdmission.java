@@ -39,6 +39,9 @@ final class WriteAdmission {
     /** Well under the work that a stage has when it begins to refuse, so that it never runs out. It grows with that. */
     private static final long STAGE_HINT_MILLIS = 500;
 
+    /** A few large batches can put a stage far behind. Unlike a disk it has no end, so light producers may always pass. */
+    private static final double FULLEST_STAGE = 0.88;
+
     private enum Cause {
         NO_QUORUM(ErrorCode.UNAVAILABLE, "it cannot reach a quorum of the partition's replicas"),
         STORE_DOWN(ErrorCode.UNAVAILABLE, "the object store is down, so the write could not become durable"),
@@ -116,7 +119,7 @@ final class WriteAdmission {
             if (compaction > allowed) {
                 return refuse(Cause.COMPACTION, MAX_HINT_MILLIS);
             }
-            if (table.stageFill > allowed) {
+            if (Math.min(table.stageFill, FULLEST_STAGE) > allowed) {
                 return refuse(Cause.STAGE, (long) (STAGE_HINT_MILLIS * (1 + 10 * (table.stageFill - SHARED))));
             }
             if (unreplicated > allowed) {

@@ -194,6 +194,24 @@ class BudgetTest {
     }
 
     @Test
+    void aStageThatLargeBatchesHavePutFarBehindRefusesNoQuietProducer() {
+        Scene scene = new Scene(1);
+        assertThat(scene.write(scene.world.promises.newWrite(0, "loader", 0, 5_000), Level.REPLICATED)
+                        .problem())
+                .isNull();
+        scene.world.nodes.forEach(node -> node.stageFill = 3);
+        scene.scheduler.runFor(300);
+
+        Problem refusal = scene.write(scene.world.promises.newWrite(0, "loader", 1, 5_000), Level.REPLICATED)
+                .problem();
+
+        assertThat(refusal.message()).contains("view or search index");
+        assertThat(scene.write(scene.world.promises.newWrite(0, "sensor", 0, 1), Level.REPLICATED)
+                        .problem())
+                .isNull();
+    }
+
+    @Test
     void compactionDebtGivesRefusalsUntilItIsPaid() {
         Scene scene = new Scene(1);
         scene.lake.unmergedFiles = 301;
