@@ -142,7 +142,8 @@ public final class QueryPart implements AutoCloseable {
                 scans,
                 cluster,
                 (token, deadline) -> cuts.get().await(List.of(token), Level.REPLICATED.label(), Access.ALL, deadline),
-                node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
+                node.bytesFor(MemoryShare.REPEATED_ROLLUPS),
+                Deadline::nowMillis);
         BulkServices bulk = new BulkServices(node, engine, catalog, cache, external);
         Splits splits = new Splits(node, engine, cluster, catalog, cache, scans, new PartWriter(bulk));
         QueryReaders readers = new QueryReaders(

@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,9 @@ public final class RepeatedRollups implements Scans {
 
     /**
      * After longer, most new rows have left the hot tier, and the workers' rollups of whole files are the cheaper way. It outlasts a batch,
-     * so that slow answers do not make the next ones read the whole backlog.
+     * so that slow answers do not make the next ones read the whole backlog. A read that fails does not renew it.
      */
-    private static final Duration MAX_IDLE = Duration.ofSeconds(12);
+    private static final Duration MAX_AGE = Duration.ofSeconds(12);
 
     private static final long SURVIVAL_MILLIS = 2_000;
 
@@ -47,17 +48,23 @@ public final class RepeatedRollups implements Scans {
         CompletableFuture<Void> confirm(Token token, Deadline deadline);
     }
 
+    private record Kept(Answer answer, long atMillis) {}
+
     private final Scans scans;
     private final Survival survival;
     private final Cluster cluster;
-    private final Cache<Shape, Answer> answers;
+    private final LongSupplier clockMillis;
+    private final Cache<Shape, Kept> answers;
 
-    public RepeatedRollups(Scans scans, Cluster cluster, Survival survival, long maxBytes) {
+    public RepeatedRollups(Scans scans, Cluster cluster, Survival survival, long maxBytes, LongSupplier clockMillis) {
+        this.clockMillis = clockMillis;
         this.survival = survival;
         this.scans = scans;
         this.cluster = cluster;
-        this.answers =
-                Caches.ofBytes(maxBytes, MAX_IDLE, (shape, answer) -> shape.weightBytes() + answer.weightBytes());
+        this.answers = Caches.ofBytes(
+                maxBytes,
+                MAX_AGE,
+                (shape, kept) -> shape.weightBytes() + kept.answer().weightBytes());
     }
 
     @Override
@@ -107,8 +114,12 @@ public final class RepeatedRollups implements Scans {
 
     @Nullable
     Answer earlier(RollupCacheKey question) {
-        Answer earlier = answers.getIfPresent(question.shape());
-        return earlier != null && question.isServedBy(earlier) ? earlier : null;
+        Kept kept = answers.getIfPresent(question.shape());
+        return kept != null
+                        && clockMillis.getAsLong() - kept.atMillis() < MAX_AGE.toMillis()
+                        && question.isServedBy(kept.answer())
+                ? kept.answer()
+                : null;
     }
 
     /** Keeps the partial rows of all rows up to a cut if they are few, and returns them, merged if it can. */
@@ -116,7 +127,8 @@ public final class RepeatedRollups implements Scans {
         List<ColumnBatch> merged =
                 rowsIn(partials) <= MAX_PARTIAL_ROWS ? question.shape().rollup().merge(partials) : null;
         if (merged != null && rowsIn(merged) <= MAX_GROUPS) {
-            answers.put(question.shape(), new Answer(question.lower(), ranges, merged));
+            answers.put(
+                    question.shape(), new Kept(new Answer(question.lower(), ranges, merged), clockMillis.getAsLong()));
         } else {
             answers.invalidate(question.shape());
         }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -57,6 +58,9 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
     volatile IntPredicate leads = _ -> true;
     volatile boolean storeIsSlow;
 
+    /** By which its remembered rollups age. */
+    final AtomicLong nowMillis = new AtomicLong();
+
     private final FakeTable table;
 
     /** Null if a restart finds the whole log. */
@@ -70,7 +74,7 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
         cache = new SparseCache(store, directory);
         worker = new ScanWorker(network.context(), engine, cluster, this, this, cache);
         scans = new ScanService(network.context(), engine, cluster, this, cache, worker);
-        remembering = new RepeatedRollups(scans, cluster, (token, _) -> table.confirm(token), 1 << 20);
+        remembering = new RepeatedRollups(scans, cluster, (token, _) -> table.confirm(token), 1 << 20, nowMillis::get);
     }
 
     double metric(String name) {

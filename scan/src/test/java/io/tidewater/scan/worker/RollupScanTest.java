@@ -120,6 +120,25 @@ class RollupScanTest extends ScanFixture {
         assertThat(partials.stream().mapToInt(ColumnBatch::rowCount).sum()).isLessThanOrEqualTo(nodes.size());
     }
 
+    @Test
+    void readsThatFailDoNotKeepAnOldAnswerInUse() {
+        write(60, 300);
+        IDS.forEach(table::seal);
+        Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
+        ScanRequest.Fragment fragment =
+                new ScanRequest.Fragment("r", EngineStatement.of("SELECT count(*) FROM r"), rollup);
+        ScanRequest request = new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment);
+        long count = countIn(scan(request).drain());
+
+        nodes.getFirst().nowMillis.addAndGet(7_000);
+        scan(request).close();
+        nodes.getFirst().nowMillis.addAndGet(7_000);
+        Scans.Result result = scan(request);
+
+        assertThat(countIn(result.drain())).isEqualTo(count);
+        assertThat(result.statistics().cold().files()).isPositive();
+    }
+
     private static long countIn(List<ColumnBatch> partials) {
         return partials.stream()
                 .flatMapToLong(batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt))
