@@ -78,10 +78,16 @@ public final class ScanWorker implements AutoCloseable {
     private final FallbackBudget fallbackBudget;
     private final LongAdder tasks;
     private final HeapBudget deadRowsBudget;
+    private final Semaphore pinningOfScans;
+
+    /** On a full node a scan's thread gets little time. Batches that waited for its permit would fail, and become more scans. */
+    private final Semaphore pinningOfBatches;
 
     public ScanWorker(
             NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
         this.cache = cache;
+        pinningOfScans = new Semaphore(Math.max(2, node.cores()));
+        pinningOfBatches = new Semaphore(Math.max(2, node.cores()));
         deadRowsBudget = engine.deadRowsBudget();
         long stretchBytes = Math.min(TaskRun.PIN_STEP_BYTES, node.bytesFor(MemoryShare.BACKLOG_STRETCH));
         ParquetFiles parquet = new TableFiles(cache::scratchFile, node.memory());
@@ -125,7 +131,6 @@ public final class ScanWorker implements AutoCloseable {
                 new RecentColumns(node.bytesFor(MemoryShare.RECENT_COLUMNS)),
                 new DeletionVectors(node.bytesFor(MemoryShare.DELETION_VECTORS)),
                 maxRollupRows,
-                new Semaphore(Math.max(2, node.cores())),
                 new Semaphore(MAX_FETCHING_TASKS),
                 TaskMemory.Pools.of(node.memory()),
                 node.metrics()
@@ -162,7 +167,12 @@ public final class ScanWorker implements AutoCloseable {
             }
         });
         try {
-            new TaskRun(dependencies, new Task(new ScanProtocol.TaskId(0), job, hot, files, null, 0), exchange).run();
+            new TaskRun(
+                            dependencies,
+                            pinningOfBatches,
+                            new Task(new ScanProtocol.TaskId(0), job, hot, files, null, 0),
+                            exchange)
+                    .run();
         } catch (CompletionException | TidewaterException e) {
             // A task that is stopped after its first page ends by throwing.
             if (first.state() != Future.State.SUCCESS) {
@@ -245,7 +255,7 @@ public final class ScanWorker implements AutoCloseable {
         };
         try (HeapBudget.Claim _ = claimFor(task.job().mask());
                 FallbackBudget.Turn _ = fallbackBudget.take(needsTurn)) {
-            new TaskRun(dependencies, task, exchange).run();
+            new TaskRun(dependencies, pinningOfScans, task, exchange).run();
         } catch (RuntimeException | Error e) {
             exchange.sendFailure(TidewaterException.from(e));
         } finally {

@@ -85,12 +85,12 @@ final class TaskRun {
             RecentColumns recent,
             DeletionVectors vectors,
             long maxRollupRows,
-            Semaphore pinning,
             Semaphore fetching,
             TaskMemory.Pools memory,
             LongAdder rowsRead) {}
 
     private final Dependencies dependencies;
+    private final Semaphore pinning;
     private final Task task;
     private final ScanSpec job;
     private final TaskOutput exchange;
@@ -113,7 +113,9 @@ final class TaskRun {
     private boolean isIndexed;
     private boolean fetching;
 
-    TaskRun(Dependencies dependencies, Task task, TaskOutput exchange) {
+    /** @param pinning a permit for each task that may pin hot rows */
+    TaskRun(Dependencies dependencies, Semaphore pinning, Task task, TaskOutput exchange) {
+        this.pinning = pinning;
         this.dependencies = dependencies;
         this.task = task;
         this.job = task.job();
@@ -149,7 +151,7 @@ final class TaskRun {
         try {
             do {
                 exchange.check();
-            } while (!dependencies.pinning().tryAcquire(PIN_CHECK_MILLIS, TimeUnit.MILLISECONDS));
+            } while (!pinning.tryAcquire(PIN_CHECK_MILLIS, TimeUnit.MILLISECONDS));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
@@ -157,7 +159,7 @@ final class TaskRun {
         try {
             return dependencies.hotTier().pin(job.tableId(), ranges, PIN_STEP_BYTES);
         } finally {
-            dependencies.pinning().release();
+            pinning.release();
         }
     }
 

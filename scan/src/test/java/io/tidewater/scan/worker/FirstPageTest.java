@@ -8,6 +8,11 @@ import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.scan.task.ScanSpec;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class FirstPageTest extends ScanFixture {
@@ -29,5 +34,38 @@ class FirstPageTest extends ScanFixture {
                         .readFirstPage(job, PositionRanges.EMPTY, files, true, soon())
                         .batches())
                 .isNotEmpty();
+    }
+
+    @Test
+    void aBatchDoesNotWaitForScansThatAreSlowToPin() throws InterruptedException {
+        write(60, 3);
+        FakeNode node = nodes.getFirst();
+        int permits = Math.max(2, node.network.context().cores());
+        CountDownLatch pinning = new CountDownLatch(permits);
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        node.held = ranges -> {
+            if (Thread.currentThread().getName().matches("scan-[0-9]+")) {
+                pinning.countDown();
+                released.join();
+            }
+            return ranges;
+        };
+        ScanRequest request = new ScanRequest(table.cut(), null, COLUMNS, List.of(), null);
+        PositionRanges hot = PositionRanges.upTo(table.cut().positions());
+        try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (int each = 0; each < permits; each++) {
+                    callers.execute(() -> scan(request).drain());
+                }
+                assertThat(pinning.await(30, TimeUnit.SECONDS)).isTrue();
+
+                assertThat(node.worker
+                                .readFirstPage(ScanSpec.of(table.definition, request), hot, List.of(), false, soon())
+                                .batches())
+                        .isNotEmpty();
+            } finally {
+                released.complete(null);
+            }
+        }
     }
 }
