@@ -36,6 +36,9 @@ final class QueryLanes<Q> {
         private static final int SMALL_CLUSTER_NODES = 24;
         private static final int MAX_SLOWNESS = 5;
 
+        /** Clients use only some of the nodes, and in a full cluster a query spends seconds waiting for the slowest leader. */
+        private static final int LEAST_SHARED_PLACES = 8;
+
         /**
          * A query keeps every node busy, so the places of all coordinators add up on each. Past a small cluster they share what
          * it would have. A query also takes longer there, and ending one that was only held up would add to the load.
@@ -43,7 +46,7 @@ final class QueryLanes<Q> {
         Limits sharedBy(int nodeCount) {
             int nodes = Math.max(nodeCount, SMALL_CLUSTER_NODES);
             return new Limits(
-                    Math.max(Math.min(2, shortPlaces), shortPlaces * SMALL_CLUSTER_NODES / nodes),
+                    Math.max(Math.min(LEAST_SHARED_PLACES, shortPlaces), shortPlaces * SMALL_CLUSTER_NODES / nodes),
                     longPlaces,
                     maxFetching,
                     Math.min(shortMillis * nodes / SMALL_CLUSTER_NODES, shortMillis * MAX_SLOWNESS),

@@ -14,8 +14,9 @@ class QueryLanesTest {
     void theCoordinatorsOfALargeClusterShareItsPlaces() {
         QueryLanes.Limits own = new QueryLanes.Limits(16, 2, 128, 1_000, true);
         assertThat(own.sharedBy(3)).isEqualTo(own);
-        assertThat(own.sharedBy(96)).isEqualTo(new QueryLanes.Limits(4, 2, 128, 4_000, false));
-        assertThat(own.sharedBy(1_000)).isEqualTo(new QueryLanes.Limits(2, 2, 128, 5_000, false));
+        assertThat(own.sharedBy(32)).isEqualTo(new QueryLanes.Limits(12, 2, 128, 1_333, false));
+        assertThat(own.sharedBy(96)).isEqualTo(new QueryLanes.Limits(8, 2, 128, 4_000, false));
+        assertThat(own.sharedBy(1_000)).isEqualTo(new QueryLanes.Limits(8, 2, 128, 5_000, false));
     }
 
     @Test
