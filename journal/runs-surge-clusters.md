@@ -7,6 +7,7 @@ One machine shows the collapse under a surge, but it has no tunnels, no robbed h
 1. With cheaper moves, fewer of them and shared pulls, what do the slowest lookups still wait for? Do short slices cost anything beside real-time threads, and does a node freeze as a zone returns? 126 machines are the fewest on which 60 log nodes do not also scan. The same machines then get 12M rows a second, to show what fails first. This is asked while the changes can still follow the answer.
 2. The first run collapsed at 12M, in ways that 15 nodes had not shown. Do the mends hold? A doubled ring had left none of the 126 nodes to scan, unlike on 300. So the same number now get half of the load, on 30 log nodes. Only the surge is run.
 3. Do 300 two-core nodes with default settings hold every limit of `halyard-burst`, through a lost zone and its return? What do they make of 12M rows a second all at once, and how soon is the usual load normal again?
+4. Aggregates and searches failed there, and three small fixes followed. Do they help, and do they cost the writes anything? The second run is repeated with them, since 15 nodes show neither the trouble nor the rule for places.
 
 They took 80, 41 and 223 core-hours. Each ran once, on machines of two cores in three zones, with stand-in stores that answered in 50 ms. Their traffic goes through tunnels that use the nodes' cores. **No checked answer was wrong.**
 The generators ran `bench halyard-burst --steered --threads 2 --shard I/N`. In a surge, 18 of them began together on new tables, and six went on after the others had ended. Only on 300 nodes were those six audited. The other twelve checked their answers, and were stopped before their audits.
