@@ -159,6 +159,7 @@ No tester has run these on 0.4.0: DuckDB as an Iceberg reader, whose extension c
 | Reads | Leaders give no credits for the general path. A mirror is made whole and then divided, without asking whether its reads pay for its keys. Three of the classes that admit reads remain | Seen |
 | Reads | As one flood began on 30 machines, writes and views stalled for up to 7 s | Seen once |
 | Cluster | Weight is rows, not bytes or batches. Only the Java client spreads a producer | Reading |
+| Cluster | In a surge the ring grows by half or doubles, depending on the moment, and then stays too small for a minute. On three nodes the threads for reads [cost a third more](runs-surge-clusters.md#the-burst-on-three-nodes) than before the work on surges | Two runs; three pairs |
 | Cluster | A growth that only makes room for a failure costs up to 12% of the rows, and about 5% for a minute. `MovesUnderLoadTest.aLastingLoad...` does not bound that dip. A wait for served partitions gets `not_leader` while one of them is being handed over | Simulated; reading |
 | History | The resolver's steps never tell the days of late rows, so a burst in order of time waits like a scattered one | Reading |
 | PostgreSQL | `->>` takes 7 to 9 times as long as in DuckDB's dialect. A view's sum of floats is twice as slow for its checks | Seen |
